@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::error::check_size;
-use crate::{BodyHash, RecordError, encode};
+use crate::{BodyHash, EditId, PeerId, RecordError, encode};
 
 /// Limit on the UTF-8 length of a title.
 pub const MAX_TITLE_BYTES: usize = 500;
@@ -31,6 +31,19 @@ pub const UPDATED_SUMMARY: &str = "Updated by an import";
 /// Returns whether `summary` marks a version as one that a later import may replace.
 pub fn is_import_summary(summary: &str) -> bool {
     [IMPORTED_SUMMARY, UPDATED_SUMMARY].contains(&summary)
+}
+
+const ACCEPTANCE_PREFIX: &str = "Accepted edit ";
+
+/// Returns the summary of the fix in which a moderator accepts the edit `change_id` of `author`.
+pub fn format_acceptance_summary(change_id: EditId, author: PeerId) -> String {
+    format!("{ACCEPTANCE_PREFIX}{change_id} by {author}")
+}
+
+/// Returns the `change_id` of [`format_acceptance_summary`].
+pub fn parse_acceptance_summary(summary: &str) -> Option<EditId> {
+    let (change_id, _) = summary.strip_prefix(ACCEPTANCE_PREFIX)?.split_once(' ')?;
+    change_id.parse().ok()
 }
 
 /// Converts `text` to Unicode NFC.

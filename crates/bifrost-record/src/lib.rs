@@ -34,8 +34,8 @@ pub use authority_record::{AuthorityRecord, VerifiedAuthority, verify_authority_
 pub use batch::KeyCache;
 pub use body::{
     Body, IMPORTED_SUMMARY, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES,
-    MAX_TAG_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, UPDATED_SUMMARY, fold_tag, is_import_summary,
-    normalize_text,
+    MAX_TAG_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, UPDATED_SUMMARY, fold_tag,
+    format_acceptance_summary, is_import_summary, normalize_text, parse_acceptance_summary,
 };
 pub use carried::{
     CarriedHeader, EditHeaders, MAX_CARRIED_HEADER_COUNT, PartKind, SignedPart,
@@ -53,8 +53,8 @@ pub use id::{
 pub use identity::{Identity, Signature};
 pub use legacy::{LegacyBlock, Roster, SurvivorList, Withdrawal};
 pub use merge::{
-    Field, Merge, is_change_included, is_change_redundant, merge_bodies, merge_edit,
-    remove_undone_changes,
+    Field, MAX_COMPARED_VERSION_COUNT, Merge, is_change_included, is_change_inherited,
+    is_change_redundant, is_protection_missing, merge_bodies, merge_edit, remove_undone_changes,
 };
 pub use record::{MAX_RECORD_BYTES, RECORD_FORMAT_VERSION, Record};
 pub use revocation::{

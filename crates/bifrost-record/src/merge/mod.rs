@@ -4,9 +4,12 @@
 //! description is passed as [`Body::absent`].
 
 mod diff;
+#[cfg(test)]
+mod move_tests;
 mod moves;
 #[cfg(test)]
 mod prose_tests;
+mod regions;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -18,6 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
 use text::{is_text_included, merge_text, remove_undone_text};
+
+/// Limit on the versions that are searched for the change of one edit.
+pub const MAX_COMPARED_VERSION_COUNT: usize = 256;
 
 /// A part of a description in which two changes can conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +119,24 @@ pub fn is_change_redundant(base: &Body, own: &Body, other: &Body) -> bool {
         let merge = merge_text(base, own, other);
         !merge.has_conflict && merge.text == other
     })
+}
+
+/// Returns whether one of `versions`, a winner and its ancestors, made the same change, and all
+/// versions since have kept it.
+pub fn is_change_inherited(base: &Body, own: &Body, versions: impl Iterator<Item = Body>) -> bool {
+    (versions.take(MAX_COMPARED_VERSION_COUNT))
+        .take_while(|version| is_change_included(base, own, version))
+        .any(|version| is_change_redundant(base, own, &version))
+}
+
+/// Returns whether `edit` changed the protection of its `parent`, and `version` has the other value.
+pub fn is_protection_missing(
+    edit: &VerifiedEdit,
+    parent: Option<&VerifiedEdit>,
+    version: &VerifiedEdit,
+) -> bool {
+    edit.is_protected() != parent.is_some_and(VerifiedEdit::is_protected)
+        && edit.is_protected() != version.is_protected()
 }
 
 fn contains_change(

@@ -1,4 +1,4 @@
-//! Finds text that one diff moves, and that another changes at its old position.
+//! Finds text that one diff moves, and that another changes at its old or new position.
 //!
 //! A diff shows a move, and also the joining or splitting of sentences, as a deletion and an
 //! insertion. That deletion is not the same change as a plain deletion of the same words.
@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use unicode_segmentation::UnicodeSegmentation;
 
-use super::text_diff::{TextDiff, is_sentence_end, is_term};
+use super::text_diff::{MAX_SENTENCE_PAIR_COUNT, TextDiff, is_sentence_end, is_term};
 
 /// Limit on the possible destinations of one text.
 const MAX_DESTINATION_COUNT: usize = 4;
@@ -16,11 +16,8 @@ const MAX_DESTINATION_COUNT: usize = 4;
 /// The words with a letter or a digit, in lower case, each with its count.
 type TermCounts = BTreeMap<String, usize>;
 
-/// Two regions of the text that both diffs have as `before`.
-pub(super) struct ContestedMove {
-    pub source: Range<usize>,
-    pub destination: Range<usize>,
-}
+/// Two ranges of the text that both diffs have as `before`, whose changes belong together.
+pub(super) type RangeLink = [Range<usize>; 2];
 
 fn count_terms(tokens: &[&str]) -> TermCounts {
     let mut counts = TermCounts::new();
@@ -51,6 +48,82 @@ fn compute_weight(counts: &TermCounts) -> usize {
         .sum()
 }
 
+/// Returns whether `added` has at least half of `removed`, by weight and by terms.
+fn contains_half(added: &TermCounts, removed: &TermCounts) -> bool {
+    let shared = combine_counts(removed, added, usize::min);
+    2 * compute_weight(&shared) >= compute_weight(removed) && 2 * shared.len() >= removed.len()
+}
+
+/// Returns whether `own` only deleted whole sentences of `base`, and `current` has none of them again.
+pub(super) fn is_unrelated_addition([base, own, current]: [&[&str]; 3]) -> bool {
+    let added = count_terms(current);
+    !own.iter().any(|token| is_term(token))
+        && base.iter().any(|token| is_term(token))
+        && base.iter().any(|token| is_sentence_end(token))
+        && (base.split(|token| is_sentence_end(token)).map(count_terms))
+            .all(|removed| removed.is_empty() || !contains_half(&added, &removed))
+}
+
+fn compute_span([first, second]: &RangeLink) -> Range<usize> {
+    first.start.min(second.start)..first.end.max(second.end)
+}
+
+/// Links the old and the new position of each sentence that `diff` moves, possibly with a correction.
+fn list_sentence_moves(diff: &TextDiff) -> Vec<RangeLink> {
+    let [removed, added] = &diff.changed_sentences;
+    if removed.len() * added.len() > MAX_SENTENCE_PAIR_COUNT {
+        return (removed.iter().chain(added))
+            .map(|other| [removed[0].position.clone(), other.position.clone()])
+            .collect();
+    }
+    let pairs = (removed.iter()).flat_map(|old| added.iter().map(move |new| [old, new]));
+    let mut moves = Vec::from_iter(
+        pairs
+            .filter(|[old, new]| {
+                old.sentence.compute_match_score(&new.sentence)
+                    > old.match_score.max(new.match_score)
+            })
+            .map(|pair| pair.map(|changed| changed.position.clone())),
+    );
+    moves.dedup();
+    moves
+}
+
+/// Links the ends of each moved sentence, the moves of both diffs that cross, and the different
+/// positions at which both add, or both remove, one sentence.
+pub(super) fn list_sentence_links(diffs: [&TextDiff; 2]) -> Vec<RangeLink> {
+    let moves = diffs.map(list_sentence_moves);
+    let mut links = moves.concat();
+    for (own_moves, other_moves) in moves.iter().zip(moves.iter().rev()) {
+        let mut other_moves = Vec::from_iter(other_moves);
+        other_moves.sort_by_key(|link| compute_span(link).start);
+        // Without the nested spans, the ends ascend too.
+        other_moves.dedup_by(|next, link| compute_span(next).end <= compute_span(link).end);
+        links.extend(own_moves.iter().filter_map(|link| {
+            let span = compute_span(link);
+            let index = other_moves.partition_point(|other| compute_span(other).end <= span.start);
+            let other = other_moves.get(index)?;
+            (compute_span(other).start < span.end).then(|| [link[0].clone(), other[0].clone()])
+        }));
+    }
+    let [first, second] = diffs.map(|diff| &diff.changed_sentences);
+    for (own, other) in (first.iter().zip(second)).chain(second.iter().zip(first)) {
+        let [own, other] = [own, other].map(|sentences| {
+            (sentences
+                .iter()
+                .filter(|changed| changed.match_score.is_none()))
+            .map(|changed| (&changed.sentence.sorted_terms, &changed.position))
+        });
+        let other_positions = BTreeMap::from_iter(other);
+        links.extend(own.filter_map(|(terms, position)| {
+            let other = *other_positions.get(terms)?;
+            (position.end < other.start || other.end < position.start)
+                .then(|| [position.clone(), other.clone()])
+        }));
+    }
+    links
+}
+
 /// Returns whether `text` has a term less often than all `sources`, or more often.
 pub(super) fn has_half_move(text: &str, sources: [&[&str]; 3]) -> bool {
     let counts = count_terms(&Vec::from_iter(text.split_word_bounds()));
@@ -68,14 +141,14 @@ pub(super) fn has_half_move(text: &str, sources: [&[&str]; 3]) -> bool {
 pub(super) fn list_contested_moves(
     diffs: [&TextDiff; 2],
     regions: &[Range<usize>],
-) -> Vec<ContestedMove> {
+) -> Vec<RangeLink> {
     let [first, second] = diffs;
     let mut moves = list_moves(first, second, regions);
     moves.extend(list_moves(second, first, regions));
     moves
 }
 
-fn list_moves(moving: &TextDiff, other: &TextDiff, regions: &[Range<usize>]) -> Vec<ContestedMove> {
+fn list_moves(moving: &TextDiff, other: &TextDiff, regions: &[Range<usize>]) -> Vec<RangeLink> {
     let tokens = &moving.before;
     let subtract = |first: &TermCounts, second: &TermCounts| {
         combine_counts(first, second, usize::saturating_sub)
@@ -85,10 +158,8 @@ fn list_moves(moving: &TextDiff, other: &TextDiff, regions: &[Range<usize>]) -> 
         let base = count_terms(&tokens[region.clone()]);
         let [moved, others] = [moving, other].map(|diff| count_terms(&diff.apply_region(region)));
         let added = subtract(&subtract(&moved, &base), &subtract(&others, &base));
-        additions.extend((!added.is_empty()).then_some((region, added)));
-        if other.find_hunks(region).is_empty() {
-            continue;
-        }
+        let is_contested = !other.find_hunks(region).is_empty();
+        additions.extend((!added.is_empty()).then_some((region, added, is_contested)));
         let removed = subtract(&base, &moved);
         let mut start = region.start;
         for part in tokens[region.clone()].split_inclusive(|token| is_sentence_end(token)) {
@@ -101,28 +172,30 @@ fn list_moves(moving: &TextDiff, other: &TextDiff, regions: &[Range<usize>]) -> 
             let terms = combine_counts(&count_terms(&changed_tokens), &removed, usize::min);
             let ends_sentence = part.last().is_some_and(|token| is_sentence_end(token));
             let is_phrase = terms.len() > 1 || ends_sentence && terms == count_terms(part);
-            removals.extend((!terms.is_empty()).then_some((region, terms, is_phrase)));
+            removals.extend((!terms.is_empty()).then_some((
+                region,
+                terms,
+                is_phrase,
+                is_contested,
+            )));
         }
     }
     let mut moves = Vec::new();
-    for (source, removed, is_phrase) in removals {
-        let min_weight = compute_weight(&removed).div_ceil(2);
-        let matches = additions.iter().filter(|(destination, added)| {
-            let span = source.start.min(destination.start)..source.end.max(destination.end);
-            let shared = combine_counts(&removed, added, usize::min);
-            // One word in another sentence is a coincidence.
-            compute_weight(&shared) >= min_weight
-                && 2 * shared.len() >= removed.len()
-                && (is_phrase || !tokens[span].iter().any(|token| is_sentence_end(token)))
-        });
+    for (source, removed, is_phrase, is_source_contested) in removals {
+        let matches = additions
+            .iter()
+            .filter(|(destination, added, is_contested)| {
+                let span = compute_span(&[source.clone(), Range::clone(destination)]);
+                // One word in another sentence is a coincidence.
+                (is_source_contested || *is_contested)
+                    && contains_half(added, &removed)
+                    && (is_phrase || !tokens[span].iter().any(|token| is_sentence_end(token)))
+            });
 
         moves.extend(
             matches
                 .take(MAX_DESTINATION_COUNT)
-                .map(|(destination, _)| ContestedMove {
-                    source: source.clone(),
-                    destination: Range::clone(destination),
-                }),
+                .map(|(destination, ..)| [source.clone(), Range::clone(destination)]),
         );
     }
     moves

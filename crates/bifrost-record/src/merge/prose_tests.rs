@@ -4,7 +4,7 @@
 use super::tests::{make_body, merge_synopses};
 use super::*;
 
-const SENTENCES: [&str; 16] = [
+pub(super) const SENTENCES: [&str; 16] = [
     "The ferry leaves the harbor at dawn.",
     "The captain is a friend of the cook.",
     "A storm hits the coast in the night.",
@@ -23,11 +23,12 @@ const SENTENCES: [&str; 16] = [
     "The island has a church and a school.",
 ];
 const COMMON_WORDS: [&str; 8] = ["the", "a", "of", "in", "film", "ferry", "is", "old"];
-const CASE_COUNT: u64 = 20_000;
+pub(super) const CASE_COUNT: u64 = 20_000;
 
-struct Generator(blake3::OutputReader);
+pub(super) struct Generator(blake3::OutputReader);
 
 /// The text at one position in the base, and after the change of `sides`: bit 0 is the own side.
+#[derive(Clone, PartialEq)]
 struct Part {
     base: String,
     changed: String,
@@ -35,7 +36,7 @@ struct Part {
 }
 
 impl Generator {
-    fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64) -> Self {
         Self(
             blake3::Hasher::new()
                 .update(&seed.to_be_bytes())
@@ -43,7 +44,7 @@ impl Generator {
         )
     }
 
-    fn choose_index(&mut self, count: usize) -> usize {
+    pub(super) fn choose_index(&mut self, count: usize) -> usize {
         let mut bytes = [0; 4];
         self.0.fill(&mut bytes);
         u32::from_be_bytes(bytes) as usize % count
@@ -95,12 +96,8 @@ impl Generator {
         let sentence = SENTENCES[self.choose_index(SENTENCES.len())];
         for (index, word) in sentence.trim_end_matches(['.', '?']).split(' ').enumerate() {
             for (base, changed) in [("", format!("from {index}")), (word, String::new())] {
-                // Deleting either of two equal words can give the same text, so only one is deleted.
-                let is_repeated = parts
-                    .iter()
-                    .any(|part| part.sides != 0 && part.base == word);
                 let sides = Some(self.choose_index(20))
-                    .filter(|sides| *sides < 4 && !is_repeated)
+                    .filter(|sides| *sides < 4)
                     .unwrap_or(0);
                 parts.push(Part {
                     base: base.to_owned(),
@@ -124,10 +121,22 @@ fn render_texts(parts: &[Part]) -> [String; 4] {
     })
 }
 
-fn sort_sentences(text: &str) -> Vec<&str> {
-    let mut sentences = Vec::from_iter(text.split_inclusive(['.', '?']).map(str::trim));
-    sentences.sort_unstable();
-    sentences
+/// Lists the merged text of each order of `parts` that gives the same three inputs. No input shows
+/// whether one side's insertion preceded or followed a sentence that this side deleted.
+fn list_possible_merges(parts: Vec<Part>) -> Vec<String> {
+    let texts = render_texts(&parts);
+    let (mut orders, mut merges) = (vec![parts], Vec::new());
+    while let Some(parts) = orders.get(merges.len()).cloned() {
+        merges.push(render_texts(&parts)[3].clone());
+        for index in 1..parts.len() {
+            let mut order = parts.clone();
+            order.swap(index - 1, index);
+            if render_texts(&order)[..3] == texts[..3] && !orders.contains(&order) {
+                orders.push(order);
+            }
+        }
+    }
+    merges
 }
 
 fn list_sentence_triples() -> impl Iterator<Item = [&'static str; 3]> {
@@ -146,28 +155,12 @@ fn merge_of_sentence_edits_has_each_change_once_or_conflicts() {
         parts.retain(|part| part.sides != 0 || !part.base.is_empty());
         let are_separate = (parts.split(|part| part.sides == 0))
             .all(|run| run.iter().all(|part| part.sides == run[0].sides));
-        // If both sides remove a sentence, a similar new one may be a move of it.
-        let has_shared_removal = parts.iter().any(|part| {
-            part.sides == 3
-                && !part.base.is_empty()
-                && (part.changed.is_empty() || SENTENCES.contains(&&*part.changed))
-        });
-        // No text shows whether an insertion preceded or followed a sentence that was deleted.
-        let has_ambiguous_order = parts.split(|part| part.sides == 0).any(|run| {
-            run.iter().any(|part| part.base.is_empty())
-                && run.iter().any(|part| part.changed.is_empty())
-        });
         match merge_synopses(base, own, other) {
-            Some(text) if has_ambiguous_order => assert_eq!(
-                sort_sentences(&text),
-                sort_sentences(expected),
-                "seed {seed}: {texts:#?}"
+            Some(text) => assert!(
+                text == *expected || list_possible_merges(parts).contains(&text),
+                "seed {seed}: {texts:#?} {text}"
             ),
-            Some(text) => assert_eq!(text, *expected, "seed {seed}: {texts:#?}"),
-            None => assert!(
-                !are_separate || has_shared_removal,
-                "seed {seed} conflicts: {texts:#?}"
-            ),
+            None => assert!(!are_separate, "seed {seed} conflicts: {texts:#?}"),
         }
     }
 }
@@ -179,6 +172,8 @@ fn merge_of_word_edits_has_each_insertion_once_or_conflicts() {
         let [base, own, other, expected] = &texts;
 
         if let Some(text) = merge_synopses(base, own, other) {
+            // Deleting either of two equal words can give equal texts, which are the same change.
+            let expected = if own == other { own } else { expected };
             assert_eq!(text, *expected, "seed {seed}: {texts:#?}");
         }
     }
@@ -280,6 +275,17 @@ fn change_conflicts_with_a_different_change_of_its_words() {
             "The ferry sank near Oslo.",
             "In 1950 the ferry sank near Oslo.",
         ],
+        [
+            "The actor was born in 1880. The author was born in 1880.",
+            "The actor was born in 1881. The author was born in 1880.",
+            "The author was born in 1880. The actor was born in 1880.",
+        ],
+        [
+            "By Al Orr, Jo Day, Ed Kim, Mo Ito.",
+            "By Li Wu, Al Orr, Jo Day, Ed Kim, Mo Ito.",
+            "By Mo Ito, Al Orr, Jo Day, Ed Kim.",
+        ],
+        ["One. Two.", "It is new. One. Two.", "One. Two. It is new."],
         ["Go.", "Go. It is good.", "Go. It is not good."],
         [
             "One. Two. Three. Four.",

@@ -68,11 +68,26 @@ fn overlapping_changes_conflict() {
 
 #[test]
 fn conflict_keeps_the_own_words_and_the_separate_changes() {
-    let [base, own, other] =
-        ["a big red boat", "a big blue boat", "the big green boat"].map(make_body);
-    let merge = merge_bodies(&base, &own, &other);
-    assert_eq!(merge.body.synopsis, "the big blue boat");
-    assert_eq!(merge.conflicts, [Field::Synopsis]);
+    for [base, own, other, expected] in [
+        [
+            "a big red boat",
+            "a big blue boat",
+            "the big green boat",
+            "the big blue boat",
+        ],
+        // Adjacent replacements are one passage, or else the last row would give "Los Jersey".
+        ["a red boat", "a blue boat", "the green boat", "a blue boat"],
+        [
+            "New York boat",
+            "New Jersey boat",
+            "Los Angeles boat",
+            "New Jersey boat",
+        ],
+    ] {
+        let merge = merge_bodies(&make_body(base), &make_body(own), &make_body(other));
+        assert_eq!(merge.body.synopsis, expected);
+        assert_eq!(merge.conflicts, [Field::Synopsis]);
+    }
 }
 
 #[test]

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::moves::{has_half_move, list_contested_moves};
-use super::text_diff::{Hunk, TextDiff, find_touching_items, list_words};
+use super::moves::{has_half_move, is_unrelated_addition};
+use super::regions::{group_regions, list_regions, list_shared_sentences, replace_regions};
+use super::text_diff::{Hunk, TextDiff, list_words};
 
 /// The result of [`merge_text`].
 pub(super) struct TextMerge {
@@ -25,24 +26,23 @@ pub(super) fn merge_text(base: &str, own: &str, other: &str) -> TextMerge {
         };
     }
     let (own_diff, other_diff) = (TextDiff::new(base, own), TextDiff::new(base, other));
-    let regions = join_ranges(
-        (list_regions(&own_diff, &other_diff).into_iter())
-            .chain(list_shared_sentences(&own_diff, &other_diff)),
-    );
-    let moves = list_contested_moves([&own_diff, &other_diff], &regions);
-    let mut has_conflict = false;
-    let text = replace_regions(&own_diff.before, &regions, |region| {
-        let is_subset = |diff: &TextDiff, superset: &TextDiff| {
-            moves.iter().all(|other| other.destination != *region)
-                && (diff.find_hunks(region).iter()).all(|hunk| superset.has_equal_hunk(diff, hunk))
+    let diffs = [&own_diff, &other_diff];
+    let (mut replacements, mut has_conflict) = (Vec::new(), false);
+    for group in group_regions(diffs, list_shared_sentences(diffs)) {
+        // A deletion is no part of a move, although its hunks are.
+        let is_subset = |diff, superset| match group.has_move {
+            true => !group.is_changed_by(diff),
+            false => group.is_subset(diff, superset),
         };
-        let [own, other] = [&own_diff, &other_diff].map(|diff| diff.apply_region(region).concat());
+        let [own, other] = diffs.map(|diff| group.apply_diff(diff));
         if is_subset(&own_diff, &other_diff) {
-            return other;
+            replacements.extend(other);
+        } else {
+            has_conflict |= own != other && !is_subset(&other_diff, &own_diff);
+            replacements.extend(own);
         }
-        has_conflict |= own != other && !is_subset(&other_diff, &own_diff);
-        own
-    });
+    }
+    let text = replace_regions(&own_diff.before, replacements);
     TextMerge { text, has_conflict }
 }
 
@@ -52,36 +52,42 @@ pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> Stri
         return own.to_owned();
     }
     let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, successor));
-    let regions = list_regions(&undo, &later);
-    let moves = list_contested_moves([&undo, &later], &regions);
-    let text = replace_regions(&undo.before, &regions, |region| {
-        if moves.iter().any(|other| other.source == *region) {
-            return undo.before[region.clone()].concat();
+    let mut replacements = Vec::new();
+    for group in group_regions([&undo, &later], Vec::new()) {
+        let successor_texts = group.apply_diff(&later);
+        if group.is_subset(&later, &undo) || group.apply_diff(&undo) == successor_texts {
+            replacements.extend(successor_texts);
+        } else if let ([region], false) = (&group.regions[..], group.has_move) {
+            let hunks = list_undone_hunks(&undo, &later, region);
+            replacements.push((region.clone(), undo.apply_hunks(region, hunks).concat()));
         }
-        let base_tokens = undo.apply_region(region);
-        if base_tokens == later.apply_region(region) {
-            return base_tokens.concat();
-        }
-        let (mut undone, others): (Vec<_>, Vec<_>) =
-            (undo.find_hunks(region).iter()).partition(|hunk| later.has_equal_hunk(&undo, hunk));
-        // A successor that rewrites the passage can repeat a word of `base` by chance.
-        let kept_count = (others.iter())
-            .filter(|hunk| later.find_hunks(&hunk.before).is_empty())
-            .count();
-        let new_hunks =
-            (later.find_hunks(region).iter()).filter(|hunk| !undo.has_equal_hunk(&later, hunk));
-        if new_hunks
-            .map(|hunk| later.count_changed_words(hunk))
-            .sum::<usize>()
-            > (kept_count / 2).max(1)
-        {
-            undone.clear();
-        }
-        undo.apply_hunks(region, undone).concat()
-    });
+    }
+    let text = replace_regions(&undo.before, replacements);
     match has_half_move(&text, [&undo.after, &undo.before, &later.after]) {
         true => own.to_owned(),
         false => text,
+    }
+}
+
+/// Lists the hunks of `undo` in `region` that `later` has too, unless it rewrites the passage, which
+/// can repeat an old word by chance.
+fn list_undone_hunks<'a>(
+    undo: &'a TextDiff,
+    later: &TextDiff,
+    region: &Range<usize>,
+) -> Vec<&'a Hunk> {
+    let (undone, others): (Vec<_>, Vec<_>) =
+        (undo.find_hunks(region).iter()).partition(|hunk| later.has_equal_hunk(undo, hunk));
+    let kept_count = (others.iter())
+        .filter(|hunk| later.find_hunks(&hunk.before).is_empty())
+        .count();
+    let new_word_count: usize = (later.find_hunks(region).iter())
+        .filter(|hunk| !undo.has_equal_hunk(later, hunk))
+        .map(|hunk| later.count_changed_words(hunk))
+        .sum();
+    match new_word_count > (kept_count / 2).max(1) {
+        true => Vec::new(),
+        false => undone,
     }
 }
 
@@ -92,7 +98,7 @@ pub(super) fn is_text_included(base: &str, own: &str, current: &str) -> bool {
         return merge.text == current;
     }
     let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, current));
-    (list_regions(&undo, &later).iter()).all(|region| is_region_included(&undo, &later, region))
+    (list_regions([&undo, &later]).iter()).all(|region| is_region_included(&undo, &later, region))
 }
 
 /// Returns whether the diff `later` keeps each change in `region` that the diff `undo` reverses.
@@ -105,6 +111,9 @@ fn is_region_included(undo: &TextDiff, later: &TextDiff, region: &Range<usize>) 
     if base_words == own_words {
         // Only spaces changed.
         return (changes.iter()).all(|change| later.find_hunks(&change.before).is_empty());
+    }
+    if is_intact && is_unrelated_addition([&base, &undo.before[region.clone()], &current]) {
+        return true;
     }
     let mut counts = BTreeMap::<&str, [usize; 3]>::new();
     for (index, words) in [&base_words, &own_words, &current_words]
@@ -132,52 +141,4 @@ fn is_replaced(change: &Hunk, later: &TextDiff) -> bool {
             hunk.before.start.max(change.before.start)..hunk.before.end.min(change.before.end);
         !list_words(&later.before[overlap]).is_empty()
     })
-}
-
-/// Lists a range around each sentence that both diffs add between the same unchanged sentences.
-/// They may align it differently, and a merge must not apply it twice.
-fn list_shared_sentences(first: &TextDiff, second: &TextDiff) -> Vec<Range<usize>> {
-    let mut ranges = Vec::new();
-    for (section, sentences) in &first.sections {
-        for (_, others) in find_touching_items(&second.sections, section, |(range, _)| range) {
-            ranges.extend(sentences.iter().filter_map(|(words, range)| {
-                let other = others.get(words)?;
-                Some(range.start.min(other.start)..range.end.max(other.end))
-            }));
-        }
-    }
-    ranges
-}
-
-/// Lists the ranges of the text that two diffs share as `before` in which either has a passage.
-fn list_regions(first: &TextDiff, second: &TextDiff) -> Vec<Range<usize>> {
-    join_ranges(first.passages.iter().chain(&second.passages).cloned())
-}
-
-/// Sorts `ranges`, and joins those that overlap or are adjacent.
-fn join_ranges(ranges: impl Iterator<Item = Range<usize>>) -> Vec<Range<usize>> {
-    let mut regions = Vec::from_iter(ranges);
-    regions.sort_by_key(|region| region.start);
-    regions.dedup_by(|next, region| {
-        let is_adjacent = next.start <= region.end;
-        if is_adjacent {
-            region.end = region.end.max(next.end);
-        }
-        is_adjacent
-    });
-    regions
-}
-
-fn replace_regions(
-    tokens: &[&str],
-    regions: &[Range<usize>],
-    mut render_region: impl FnMut(&Range<usize>) -> String,
-) -> String {
-    let (mut text, mut index) = (String::new(), 0);
-    for region in regions {
-        text += &tokens[index..region.start].concat();
-        text += &render_region(region);
-        index = region.end;
-    }
-    text + &tokens[index..].concat()
 }

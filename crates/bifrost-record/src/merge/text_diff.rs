@@ -13,8 +13,8 @@ use super::diff::{
     split_at_matches,
 };
 
-/// Limit on the pairs of consecutive changed sentences that are tested for similarity.
-const MAX_SENTENCE_PAIR_COUNT: usize = 1 << 16;
+/// Limit on the pairs of changed sentences that are tested for similarity at once.
+pub(super) const MAX_SENTENCE_PAIR_COUNT: usize = 1 << 16;
 
 pub(super) struct TextDiff<'a> {
     pub before: Vec<&'a str>,
@@ -26,6 +26,16 @@ pub(super) struct TextDiff<'a> {
     pub passages: Vec<Range<usize>>,
     /// The ranges of `before` between unchanged sentences, in ascending order, with their new sentences.
     pub sections: Vec<(Range<usize>, Phrases<'a>)>,
+    /// The sentences of `before`, and those of `after`, that are aligned with no equal one.
+    pub changed_sentences: [Vec<ChangedSentence<'a>>; 2],
+}
+
+pub(super) struct ChangedSentence<'a> {
+    pub sentence: Sentence<'a>,
+    /// The range of [`TextDiff::before`] that has its change.
+    pub position: Range<usize>,
+    /// Its [`Sentence::compute_match_score`] with the sentence that it is aligned with, if any.
+    pub match_score: Option<(bool, u16)>,
 }
 
 /// Sequences of words, each with a range of [`TextDiff::before`] that has its change.
@@ -38,11 +48,12 @@ pub(super) struct Hunk {
     pub after: Range<usize>,
 }
 
-struct Sentence<'a> {
+#[derive(Clone)]
+pub(super) struct Sentence<'a> {
     /// Starts at a word, and includes the final punctuation mark.
     range: Range<usize>,
     /// Its words with a letter or a digit.
-    sorted_terms: Vec<&'a str>,
+    pub sorted_terms: Vec<&'a str>,
 }
 
 fn is_word(token: &str) -> bool {
@@ -110,6 +121,12 @@ fn split_sentences<'a>(tokens: &[&'a str]) -> Vec<Sentence<'a>> {
 }
 
 impl Sentence<'_> {
+    /// Returns whether `other` has equal terms, and the similarity, or `None` if that is 0.
+    pub fn compute_match_score(&self, other: &Self) -> Option<(bool, u16)> {
+        let similarity = self.compute_similarity(other);
+        (similarity > 0).then(|| (self.sorted_terms == other.sorted_terms, similarity))
+    }
+
     /// Returns whether the terms of this sentence that `part` lacks make up half of `neighbor`.
     fn is_split_into(&self, part: &Self, neighbor: &Self) -> bool {
         let remainder = subtract_terms(&self.sorted_terms, &part.sorted_terms);
@@ -143,6 +160,7 @@ impl<'a> TextDiff<'a> {
             hunks: Vec::new(),
             passages: Vec::new(),
             sections: Vec::new(),
+            changed_sentences: Default::default(),
         };
         let (old, new) = (split_sentences(&diff.before), split_sentences(&diff.after));
         let [old_texts, new_texts] =
@@ -168,7 +186,7 @@ impl<'a> TextDiff<'a> {
     /// Compares the sentences `removed` of `old` with the sentences `added` of `new`.
     fn add_section(
         &mut self,
-        [old, new]: [&[Sentence]; 2],
+        [old, new]: [&[Sentence<'a>]; 2],
         (removed, added): Replacement,
         budget: &mut usize,
     ) {
@@ -215,8 +233,25 @@ impl<'a> TextDiff<'a> {
                     get_outer_range(new, &added, self.after.len()),
                 ),
             };
-            self.add_hunks((before.clone(), after), budget);
             let (old, new) = (&old[removed], &new[added]);
+            if self.before[before.clone()] != self.after[after.clone()] {
+                let match_score = is_match
+                    .then(|| old[0].compute_match_score(&new[0]))
+                    .flatten();
+                let make_entry =
+                    |sentence: &Sentence<'a>, position: &Range<usize>| ChangedSentence {
+                        sentence: sentence.clone(),
+                        position: position.clone(),
+                        match_score,
+                    };
+                let [removed, added] = &mut self.changed_sentences;
+                removed.extend(
+                    old.iter()
+                        .map(|sentence| make_entry(sentence, &sentence.range)),
+                );
+                added.extend(new.iter().map(|sentence| make_entry(sentence, &before)));
+            }
+            self.add_hunks((before.clone(), after), budget);
             new_sentences.extend(new.iter().map(|sentence| {
                 (
                     list_words(&self.after[sentence.range.clone()]),
