@@ -86,3 +86,37 @@ fn stored_community_keeps_its_state_and_a_newcomer_gets_the_same() {
         });
     }
 }
+
+#[test]
+fn own_edits_of_release_0_4_0_keep_their_outcomes_and_lists() {
+    let sample = "0.4.0-outcomes";
+    let expected_edits: Value =
+        serde_json::from_slice(&fs::read(get_sample_path(sample, "edits.json")).unwrap()).unwrap();
+    let mut peer = copy_sample_directory(sample, "member");
+    peer.start();
+    peer.send_json("POST", "/v1/assume-current", json!({}));
+    assert_contains(
+        &peer.get_json("/v1/edits")["edits"],
+        &expected_edits,
+        "edits",
+    );
+    for (outcome, title) in [
+        ("revoked", "Revoked"),
+        ("waiting", "Waiting"),
+        ("conflict", "Conflicting"),
+    ] {
+        let edits = &peer.get_json(&format!("/v1/edits?outcome={outcome}"))["edits"];
+        assert_contains(
+            edits,
+            &json!([{"title": title, "outcome": outcome}]),
+            outcome,
+        );
+    }
+    let conflict = &peer.get_json("/v1/edits?outcome=conflict")["edits"][0];
+    let path = format!(
+        "/v1/edits/{}/resolve?timeout_ms=0",
+        get_text(&conflict["edit_id"])
+    );
+    peer.send_json("POST", &path, json!({}));
+    assert_eq!(get_title(&peer, 3), "Conflicting");
+}
