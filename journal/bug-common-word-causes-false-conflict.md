@@ -6,6 +6,7 @@
 
 **Cause:** The words of a revert have no positions.
 
-**Fix:** Added words of up to 4 letters count only at their position. A longer word still gives a needless conflict.
+**Fix:** Added words of up to 4 letters count only at their position. A longer word of letters also counts beside an equal neighbor; at first it
+counted everywhere.
 
-**Test:** `only_a_change_of_reverted_text_overlaps`.
+**Test:** `only_a_change_of_reverted_text_overlaps`, `word_that_was_removed_elsewhere_is_merged`.

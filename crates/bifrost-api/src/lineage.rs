@@ -1,12 +1,17 @@
 //! Relates the versions of a history to the winner, one page at a time.
 
-use bifrost_record::{Body, EditId, VerifiedEdit, is_change_included, is_change_redundant};
+use std::collections::{BTreeMap, BTreeSet};
+
+use bifrost_record::{
+    Body, EditId, MAX_COMPARED_VERSION_COUNT, Rank, VerifiedEdit, is_change_included,
+    is_change_inherited, is_change_redundant, is_protection_missing, parse_acceptance_summary,
+};
 use serde::{Deserialize, Serialize};
 
 /// Limit on the reapplied edits, and on the parents, that a cursor carries to the next page.
 const MAX_CARRIED_ID_COUNT: usize = 8;
-/// Limit on the ancestors that are searched for the change of one losing version.
-const MAX_COMPARED_ANCESTOR_COUNT: usize = 256;
+/// Limit on the [`MergeLink`]s of one losing version.
+const MAX_LINK_COUNT: usize = 4;
 
 /// How a version relates to the winner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -19,7 +24,7 @@ pub(crate) enum Relation {
     /// It lost to a concurrent edit, and its change is not in the winner.
     Conflict,
     Revoked,
-    /// No reachable peer has the versions between it and the winner.
+    /// No reachable peer has its parent, or the versions between it and the winner.
     Unknown,
 }
 
@@ -27,14 +32,102 @@ pub(crate) enum Relation {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Lineage {
     next_ancestor: Option<EditId>,
-    /// Edits that an ancestor may reapply, each with that ancestor.
-    reapplied_ids: Vec<(EditId, EditId)>,
+    /// The links to edits that are not listed yet.
+    merge_links: Vec<MergeLink>,
     /// The parents that are not listed yet, each with the generation on which its child builds.
     missing_parents: Vec<(EditId, u64)>,
 }
 
-fn pair_with_original(edit: &VerifiedEdit) -> Option<(EditId, EditId)> {
-    Some((edit.original()?, edit.id()))
+/// Shows that the winner or its ancestor `merge_id` may have merged the change of `edit_id`.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct MergeLink {
+    edit_id: EditId,
+    merge_id: EditId,
+    /// The edit that the merge names. One reapplication also covers the edits of its author on which
+    /// that edit builds, except the conflicts.
+    named_id: EditId,
+}
+
+impl MergeLink {
+    fn from_ancestor(ancestor: &VerifiedEdit) -> Option<Self> {
+        let edit_id = get_repeated_id(ancestor)?;
+        Some(Self {
+            edit_id,
+            merge_id: ancestor.id(),
+            named_id: edit_id,
+        })
+    }
+
+    /// Returns whether the merge has the change from `base` to `edit`, or its correction by the
+    /// named edit.
+    fn has_change(
+        &self,
+        base: &Body,
+        edit: &VerifiedEdit,
+        read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
+    ) -> bool {
+        let Some(merge) = read_edit(self.merge_id) else {
+            return false;
+        };
+        let [parent, previous] = [edit, &merge].map(|child| read_edit(child.parent()?));
+        let corrected = read_edit(self.named_id)
+            .map(|named| select_changed_fields(base, &edit.body, &named.body));
+        !is_protection_missing(edit, parent.as_ref(), &merge)
+            && [&edit.body].into_iter().chain(&corrected).any(|own| {
+                is_change_redundant(base, own, &merge.body)
+                    || is_change_included(base, own, &merge.body)
+                        && previous
+                            .as_ref()
+                            .is_some_and(|previous| !is_change_included(base, own, &previous.body))
+            })
+    }
+}
+
+/// Returns the edit that `edit` reapplies or accepts.
+fn get_repeated_id(edit: &VerifiedEdit) -> Option<EditId> {
+    (edit.original())
+        .or_else(|| parse_acceptance_summary(&edit.body.summary).filter(|_| edit.is_fix()))
+}
+
+/// Follows `links`, the last one first, to all losing edits that they cover, and lists them by edit.
+fn expand_links(
+    mut links: Vec<MergeLink>,
+    ancestor_ids: &BTreeSet<EditId>,
+    min_rank: &Rank,
+    read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
+) -> BTreeMap<EditId, Vec<MergeLink>> {
+    let mut links_by_edit = BTreeMap::<_, Vec<_>>::new();
+    while let Some(link) = links.pop() {
+        let (known_links, is_named) = (
+            links_by_edit.entry(link.edit_id).or_default(),
+            link.edit_id == link.named_id,
+        );
+        if ancestor_ids.contains(&link.edit_id)
+            || known_links.contains(&link)
+            || known_links.len() >= MAX_LINK_COUNT && !is_named
+        {
+            continue;
+        }
+        known_links.push(link);
+        let Some(edit) = read_edit(link.edit_id) else {
+            continue;
+        };
+        let parent = (edit
+            .parent()
+            .filter(|_| edit.rank() >= min_rank)
+            .and_then(&read_edit))
+        .filter(|parent| parent.author() == edit.author() && parent.original().is_none());
+        links.extend(parent.map(|parent| MergeLink {
+            edit_id: parent.id(),
+            ..link
+        }));
+        links.extend(get_repeated_id(&edit).map(|edit_id| MergeLink {
+            edit_id,
+            named_id: if is_named { edit_id } else { link.named_id },
+            ..link
+        }));
+    }
+    links_by_edit
 }
 
 /// Returns `base`, with the fields that `edit` changed as they are in `latest`.
@@ -55,7 +148,7 @@ impl Lineage {
     pub fn new(winner: Option<&VerifiedEdit>) -> Self {
         Self {
             next_ancestor: winner.and_then(VerifiedEdit::parent),
-            reapplied_ids: Vec::from_iter(winner.and_then(pair_with_original)),
+            merge_links: Vec::new(),
             missing_parents: Vec::new(),
         }
     }
@@ -92,92 +185,113 @@ impl Lineage {
             .filter(|id| *id != last_version.id())
     }
 
-    /// Returns the relation of each of `versions`, the next page in descending rank.
-    /// `missing_ancestor` is the edit of [`Self::find_missing_ancestor`], if it is available.
+    /// Returns whether one of `versions`, the next page, is neither `winner` nor known as its ancestor.
+    pub fn has_losing_version(&self, versions: &[VerifiedEdit], winner: &VerifiedEdit) -> bool {
+        let mut expected_id = self.next_ancestor;
+        (versions
+            .iter()
+            .filter(|version| version.rank() < winner.rank()))
+        .any(|version| std::mem::replace(&mut expected_id, version.parent()) != Some(version.id()))
+    }
+
+    /// Returns the relation of each of `versions`, the next page in descending rank. `other_versions`
+    /// are from other pages, and have the edit of [`Self::find_missing_ancestor`] if it is available.
     pub fn classify_versions(
         &mut self,
         versions: &[VerifiedEdit],
         winner: Option<&VerifiedEdit>,
-        missing_ancestor: Option<&VerifiedEdit>,
+        other_versions: &[VerifiedEdit],
         read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
+        is_rejected: impl Fn(&VerifiedEdit) -> bool,
     ) -> Vec<Relation> {
-        let find_version =
-            |id| (versions.iter().chain(missing_ancestor)).find(|edit| edit.id() == id);
-        let classify_version = |version: &VerifiedEdit| {
-            let Some(winner) = winner.filter(|winner| winner.id() != version.id()) else {
-                return Relation::Ancestor;
-            };
+        let (Some(winner), Some(last_version)) = (winner, versions.last()) else {
+            return vec![Relation::Ancestor; versions.len()];
+        };
+        let fetched_versions = BTreeMap::from_iter(
+            (versions.iter().chain(other_versions).chain([winner])).map(|edit| (edit.id(), edit)),
+        );
+        let read_edit = |id| {
+            fetched_versions
+                .get(&id)
+                .copied()
+                .cloned()
+                .or_else(|| read_edit(id))
+        };
+        let read_parent = |child: &VerifiedEdit| {
+            read_edit(child.parent()?).filter(|parent| parent.rank() < child.rank())
+        };
+        let ancestors = Vec::from_iter(
+            std::iter::successors(Some(winner.clone()), read_parent)
+                .take(MAX_COMPARED_VERSION_COUNT),
+        );
+        let mut ancestor_ids = BTreeSet::from_iter(ancestors.iter().map(VerifiedEdit::id));
+        let mut links = Vec::from_iter(ancestors.iter().filter_map(MergeLink::from_ancestor));
+        links.append(&mut self.merge_links);
+        let are_below_gap = Vec::from_iter(versions.iter().map(|version| {
             if self.next_ancestor == Some(version.id()) {
                 self.next_ancestor = version.parent();
-                self.reapplied_ids.extend(pair_with_original(version));
-                return Relation::Ancestor;
+                ancestor_ids.insert(version.id());
+                links.extend(MergeLink::from_ancestor(version));
             }
-            let get_edit = |id| find_version(id).cloned().or_else(|| read_edit(id));
-            let parent = version.parent().map(get_edit);
-            let compare_text =
-                |other: &VerifiedEdit, has_change: fn(&Body, &Body, &Body) -> bool| match &parent {
-                    Some(Some(parent)) => has_change(&parent.body, &version.body, &other.body),
-                    Some(None) => false,
-                    None => has_change(&Body::absent(), &version.body, &other.body),
-                };
-            let is_included = |other: &VerifiedEdit| compare_text(other, is_change_included);
-            let is_merged = match self
-                .reapplied_ids
-                .iter()
-                .position(|(id, _)| *id == version.id())
-            {
-                Some(index) => {
-                    // One reapplication covers a chain of edits by its author, except the conflicts.
-                    let (_, reapplication_id) = self.reapplied_ids.remove(index);
-                    let own_parent = (parent.iter().flatten())
-                        .filter(|parent| parent.author() == version.author());
-                    (self.reapplied_ids)
-                        .extend(own_parent.map(|parent| (parent.id(), reapplication_id)));
-                    get_edit(reapplication_id).is_none_or(|reapplication| {
-                        let chain_end = (reapplication.original()).filter(|id| *id != version.id());
-                        is_included(&reapplication)
-                            || match (&parent, chain_end.and_then(get_edit)) {
-                                (Some(Some(parent)), Some(end)) => {
-                                    let own = select_changed_fields(
-                                        &parent.body,
-                                        &version.body,
-                                        &end.body,
-                                    );
-                                    is_change_included(&parent.body, &own, &reapplication.body)
-                                }
-                                (_, end) => end.is_none_or(|end| !is_included(&end)),
-                            }
-                    })
-                }
-                None if self
-                    .next_ancestor
-                    .is_some_and(|id| find_version(id).is_none()) =>
-                {
-                    return Relation::Unknown;
-                }
-                None => version.original().is_some(),
+            self.next_ancestor
+                .is_some_and(|id| !fetched_versions.contains_key(&id))
+        }));
+        // A chain is followed down to the first edit of the next page.
+        let links_by_edit = expand_links(links, &ancestor_ids, last_version.rank(), read_edit);
+        let classify_version = |(version, is_below_gap): (&VerifiedEdit, bool)| {
+            let links = || {
+                let ids = BTreeSet::from([version.id(), version.get_change_id()]);
+                ids.into_iter()
+                    .filter_map(|id| links_by_edit.get(&id))
+                    .flatten()
             };
-            // A concurrent edit can have made the same change, which later ones extended.
-            let mut ancestors =
-                std::iter::successors(Some(winner.clone()), |child| get_edit(child.parent()?))
-                    .take_while(|ancestor| {
-                        ancestor.id() == winner.id() || ancestor.rank() > version.rank()
-                    })
-                    .take(MAX_COMPARED_ANCESTOR_COUNT);
-            match is_merged
-                || is_included(winner)
-                    && ancestors.any(|ancestor| compare_text(&ancestor, is_change_redundant))
-            {
-                true => Relation::Concurrent,
-                false => Relation::Conflict,
+            if ancestor_ids.contains(&version.id()) {
+                return Relation::Ancestor;
+            } else if links().any(|link| link.edit_id == link.named_id) {
+                return Relation::Concurrent;
+            }
+            let parent = version.parent().and_then(read_edit);
+            if version.parent().is_some() && parent.is_none() {
+                return Relation::Unknown;
+            }
+            let base = parent
+                .as_ref()
+                .map_or_else(Body::absent, |parent| parent.body.clone());
+            let compared_count = if is_rejected(version) {
+                1
+            } else {
+                ancestors.len()
+            };
+            let bodies = ancestors[..compared_count]
+                .iter()
+                .map(|ancestor| ancestor.body.clone());
+            let is_merged = !is_rejected(version)
+                && links().any(|link| link.has_change(&base, version, read_edit))
+                || !is_protection_missing(version, parent.as_ref(), winner)
+                    && is_change_inherited(&base, &version.body, bodies);
+            match (is_merged, is_below_gap) {
+                (true, _) => Relation::Concurrent,
+                (false, true) => Relation::Unknown,
+                (false, false) => Relation::Conflict,
             }
         };
-        let relations = versions.iter().map(classify_version).collect();
-        let excess_count = self
-            .reapplied_ids
-            .len()
-            .saturating_sub(MAX_CARRIED_ID_COUNT);
-        self.reapplied_ids.drain(..excess_count);
+        let relations = versions
+            .iter()
+            .zip(are_below_gap)
+            .map(classify_version)
+            .collect();
+        let mut unlisted_links = Vec::from_iter(
+            (links_by_edit.into_values().flatten())
+                .map(|link| (read_edit(link.edit_id).map(|edit| *edit.rank()), link))
+                .filter(|(rank, _)| rank.as_ref() < Some(last_version.rank())),
+        );
+        unlisted_links.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));
+        self.merge_links.extend(
+            unlisted_links
+                .iter()
+                .map(|(_, link)| link)
+                .take(MAX_CARRIED_ID_COUNT),
+        );
         relations
     }
 }

@@ -156,6 +156,16 @@ pub(crate) fn read_review_decision(
         .filter(|decision| !is_decision_revoked(roles, decision)))
 }
 
+/// Returns whether a moderator rejected `edit` or its original.
+pub(crate) fn is_change_rejected(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    edit: &VerifiedEdit,
+) -> bool {
+    let decision = read_review_decision(reader, roles, &edit.get_change_id());
+    matches!(decision, Ok(Some(decision)) if decision.accepted_as.is_none())
+}
+
 /// Returns the decision on the edit whose id starts with `id_prefix`.
 pub(crate) fn read_signed_decision(
     reader: &dyn StoreReader,
@@ -179,8 +189,7 @@ impl Context {
 
     /// Returns whether a moderator rejected `edit` or its original.
     pub(crate) fn is_rejected(&self, edit: &VerifiedEdit) -> bool {
-        let decision = read_review_decision(&*self.reader, &self.roles, &edit.get_change_id());
-        matches!(decision, Ok(Some(decision)) if decision.accepted_as.is_none())
+        is_change_rejected(&*self.reader, &self.roles, edit)
     }
 
     /// Returns whether the owner has revoked the acceptance of `edit` or its original. Only a review

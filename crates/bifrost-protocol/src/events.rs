@@ -12,6 +12,9 @@ use crate::routes::PeerRoute;
 use crate::runtime::{Callback, Continuation};
 use crate::{Acceptance, Context, Event, LinkId};
 
+/// A lookup asked no peer, because this peer is at its limit of concurrent lookups.
+pub(crate) struct LookupThrottled;
+
 /// A fact or a request that concerns other components. `peer/events.rs` routes each one.
 pub(crate) enum PeerEvent {
     // For several components.
@@ -138,14 +141,17 @@ pub(crate) enum PeerEvent {
         has_restored: bool,
     },
     /// Asks other peers for the edit.
-    VersionNeeded(EditId, Callback<Option<VerifiedEdit>>),
+    VersionNeeded(
+        EditId,
+        Callback<Result<Option<VerifiedEdit>, LookupThrottled>>,
+    ),
     /// Asks other peers for up to `limit` versions below `before`, until one has `required_id`.
     AncestorsNeeded {
         key: VideoKey,
         before: Box<Rank>,
         limit: usize,
         required_id: EditId,
-        callback: Callback<Vec<VerifiedEdit>>,
+        callback: Callback<Result<Vec<VerifiedEdit>, LookupThrottled>>,
     },
     /// This peer has fetched the neighbor's authority records.
     RolesReconciled(LinkId),

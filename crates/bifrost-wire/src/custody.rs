@@ -41,10 +41,10 @@ pub enum CustodyMessage {
     },
     /// The edit of a `Renew` is on the sender's disk.
     Renewed { id: EditId },
-    /// The sender has lost its disk, and asks for its own edits that are no winners.
+    /// The sender has lost its disk, and asks for the next page of its own edits that are no winners.
     Recall,
-    /// The answer to a `Recall`. It is not sent if there are no such edits.
-    Recalled { edits: Vec<Edit> },
+    /// The answer to a `Recall`. A last page without edits is not sent.
+    Recalled { edits: Vec<Edit>, has_more: bool },
 }
 
 /// The edits of a batch.

@@ -14,7 +14,9 @@ use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::sync::{
     HistoryPage, HistoryQuery, HistoryScope, format_revert_summary, is_revert_summary,
 };
-use bifrost_record::{EditId, Rank, RecordId, RoleTable, VerifiedEdit};
+use bifrost_record::{
+    EditId, MAX_COMPARED_VERSION_COUNT, Rank, RecordId, RoleTable, VerifiedEdit, VideoKey,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -81,6 +83,34 @@ async fn fetch_page(
     .map_err(Problem::from)
 }
 
+/// Fetches the versions on which the relations of `page` depend: the highest ones, which can have
+/// merged its changes, and those below it, which can be its parents.
+async fn fetch_related_versions(
+    state: &ApiState,
+    key: VideoKey,
+    page: &HistoryPage,
+) -> ApiResult<Vec<VerifiedEdit>> {
+    let mut versions = Vec::new();
+    let last_rank = page
+        .versions
+        .last()
+        .filter(|_| page.has_more)
+        .map(|edit| *edit.rank());
+    for before in [None].into_iter().chain(last_rank.map(Some)) {
+        let query = HistoryQuery {
+            key,
+            before,
+            limit: MAX_COMPARED_VERSION_COUNT,
+        };
+        let related_page = fetch_page(state, query, HistoryScope::All(Vec::new())).await?;
+        versions.extend(related_page.versions);
+        if !related_page.has_more {
+            break;
+        }
+    }
+    Ok(versions)
+}
+
 /// Repeats `attempt` while it gives `None`, which means that the peer has no free lookup slot.
 pub(super) async fn retry_lookup<T, F: Future<Output = ApiResult<Option<T>>>>(
     attempt: impl Fn() -> F,
@@ -127,6 +157,15 @@ async fn list_history(
         Some(id) if page.has_more => fetch_edit(&state, id, local).await?,
         _ => None,
     };
+    let mut other_versions = Vec::from_iter(next_ancestor);
+    if !local
+        && (page.has_more || before.is_some())
+        && winner
+            .as_ref()
+            .is_some_and(|winner| lineage.has_losing_version(&page.versions, winner))
+    {
+        other_versions.extend(fetch_related_versions(&state, key, &page).await?);
+    }
     let (roles, outcomes) =
         (state.call(|peer| (peer.get_roles().clone(), peer.get_outcome_reader()))).await?;
     let create_reply = move |reader: &bifrost_store::CatalogReader| {
@@ -145,8 +184,9 @@ async fn list_history(
         let relations = lineage.classify_versions(
             &page.versions,
             winner.as_ref(),
-            next_ancestor.as_ref(),
+            &other_versions,
             read_edit,
+            |edit| outcomes.is_rejected(edit),
         );
         let first_entry = winner.clone().filter(|_| before.is_none());
         let mut entries = Vec::from_iter(first_entry.map(|winner| (winner, Relation::Current)));
@@ -164,7 +204,6 @@ async fn list_history(
             {
                 relation = match report.outcome {
                     Outcome::Included | Outcome::Reapplied => Relation::Concurrent,
-                    _ if edit.original().is_some() => Relation::Concurrent,
                     // That is also the outcome of a dismissed conflict.
                     Outcome::Changed if report.reapplied_as.is_none() => relation,
                     Outcome::Changed => Relation::Concurrent,

@@ -5,8 +5,9 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bifrost_record::{
-    Authority, Body, EditId, Field, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
-    is_change_included, is_change_redundant, merge_bodies, remove_undone_changes,
+    Authority, Body, EditId, Field, MAX_COMPARED_VERSION_COUNT, PeerId, Rank, RoleTable, Validity,
+    VerifiedEdit, VideoKey, is_change_included, is_change_inherited, is_change_redundant,
+    merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
@@ -20,6 +21,8 @@ use crate::store::{StoreError, StoreReader, Write};
 
 /// The newest conflicts and other unsettled edits that are examined again with each winner.
 const MAX_REEXAMINED_COUNT: usize = 16;
+/// The same after a revocation has lowered the winner.
+const MAX_RESTORED_REEXAMINED_COUNT: usize = 1024;
 /// Limit on the ancestors of a reapplied edit that are searched for others that lost with it.
 const MAX_LOST_ANCESTOR_COUNT: usize = 16;
 /// An overlap is merged again with each of this many later versions.
@@ -100,7 +103,11 @@ impl Examiner<'_> {
         let common_ancestor =
             (transition.as_ref()).and_then(|transition| transition.common_ancestor);
         let is_fork = common_ancestor.is_none() || common_ancestor != examined_rank;
-        let mut edits = self.load_edits(common_ancestor, is_fork)?;
+        let max_reexamined_count = match winner.as_ref().map(|edit| *edit.rank()) < examined_rank {
+            true => MAX_RESTORED_REEXAMINED_COUNT,
+            false => MAX_REEXAMINED_COUNT,
+        };
+        let mut edits = self.load_edits(common_ancestor, is_fork, max_reexamined_count)?;
         if let Some(transition) = &mut transition {
             recover_reapplications(&mut edits, &mut transition.ancestry);
         }
@@ -240,6 +247,7 @@ impl Examiner<'_> {
         &self,
         common_ancestor: Option<Rank>,
         is_fork: bool,
+        max_reexamined_count: usize,
     ) -> Result<Vec<OwnEdit>, StoreError> {
         let mut entries = Entry::list(self.reader, self.key, false)?;
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.rank));
@@ -249,7 +257,7 @@ impl Examiner<'_> {
             State::Applied { witness, .. } if Some(witness) > common_ancestor => true,
             _ => {
                 reexamined_count += 1;
-                reexamined_count <= MAX_REEXAMINED_COUNT
+                reexamined_count <= max_reexamined_count
             }
         });
         if is_fork {
@@ -504,6 +512,16 @@ impl Examiner<'_> {
             ..
         } = transition;
         let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
+        if own.merge_record.is_recalled
+            && !own.is_protection_missing(winner)
+            && let Some(witness) = find_equal_change(own, fork_rank, ancestry)
+        {
+            // That can be its resolution, of which the lost disk had the only other record.
+            return Ok(State::Applied {
+                witness,
+                is_concurrent: false,
+            });
+        }
         let state = rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
             if fork_rank.is_none() {
                 // The fork is below the higher of the gaps in the two histories.
@@ -535,7 +553,8 @@ impl Examiner<'_> {
         })?;
         Ok(match state {
             State::Conflict(ConflictCause::Overlap(_))
-                if self.undoes_only_lost_text(own, fork_rank, ancestry, winner) =>
+                if self.undoes_only_lost_text(own, fork_rank, ancestry, winner)
+                    || is_equal_change_kept(own, fork_rank, ancestry, winner) =>
             {
                 State::Applied {
                     witness: *winner.rank(),
@@ -711,13 +730,66 @@ impl Examiner<'_> {
 /// an accepting fix together with later fixes names only the last of them.
 fn find_shared_reapplication(own: &OwnEdit, ancestry: &mut Ancestry<'_>) -> Option<Rank> {
     let versions = ancestry.list_ancestors(Some(own.entry.rank));
-    (versions.iter().rev().filter(|node| node.original.is_some()))
-        .take(MAX_LOST_ANCESTOR_COUNT)
-        .map(|node| node.rank)
-        .find(|rank| {
-            (ancestry.read_body(&rank.id))
-                .is_some_and(|body| own.compare_text(&body, is_change_redundant))
-        })
+    let reapplications = versions.iter().rev().filter(|node| node.original.is_some());
+    find_redundant_version(own, reapplications.take(MAX_LOST_ANCESTOR_COUNT), ancestry)
+}
+
+/// Returns the first of `versions` in which the change of `own` is redundant.
+fn find_redundant_version<'a>(
+    own: &OwnEdit,
+    versions: impl Iterator<Item = &'a Node>,
+    ancestry: &Ancestry<'_>,
+) -> Option<Rank> {
+    versions.map(|node| node.rank).find(|rank| {
+        (ancestry.read_body(&rank.id))
+            .is_some_and(|body| own.compare_text(&body, is_change_redundant))
+    })
+}
+
+/// Lists the winner and its ancestors since the fork, or nothing unless the fork is known to lack the
+/// change of `own`.
+fn list_possible_equal_changes(
+    own: &OwnEdit,
+    fork_rank: Option<Rank>,
+    ancestry: &mut Ancestry<'_>,
+) -> Vec<Node> {
+    match fork_rank.and_then(|rank| ancestry.read_body(&rank.id)) {
+        Some(fork) if !own.compare_text(&fork, is_change_redundant) => {
+            ancestry.list_ancestors(fork_rank)
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the oldest version since the fork that made the same change of the text as `own`.
+fn find_equal_change(
+    own: &OwnEdit,
+    fork_rank: Option<Rank>,
+    ancestry: &mut Ancestry<'_>,
+) -> Option<Rank> {
+    let versions = list_possible_equal_changes(own, fork_rank, ancestry);
+    find_redundant_version(
+        own,
+        versions.iter().rev().take(MAX_COMPARED_VERSION_COUNT),
+        ancestry,
+    )
+}
+
+/// Returns whether a version since the fork made the same change as `own`, which `winner` still has.
+fn is_equal_change_kept(
+    own: &OwnEdit,
+    fork_rank: Option<Rank>,
+    ancestry: &mut Ancestry<'_>,
+    winner: &VerifiedEdit,
+) -> bool {
+    let Some(base) = own.get_base().filter(|_| own.is_included_in(winner)) else {
+        return false;
+    };
+    let versions = list_possible_equal_changes(own, fork_rank, ancestry);
+    let bodies = versions
+        .iter()
+        .map_while(|node| ancestry.read_body(&node.rank.id));
+    is_change_inherited(&base, &own.edit.body, bodies)
 }
 
 /// Returns whether `winner` has text that `own` replaced, and that `previous` had not restored.

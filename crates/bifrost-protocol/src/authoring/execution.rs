@@ -14,7 +14,7 @@ use super::table::{EditFilter, State, make_examined_rank_write};
 use super::{Authoring, AuthoringTimer};
 use crate::Context;
 use crate::errors::ConflictCause;
-use crate::events::PeerEvent;
+use crate::events::{LookupThrottled, PeerEvent};
 use crate::requests::Backoff;
 use crate::runtime::{Callback, Timer};
 
@@ -97,6 +97,9 @@ impl Authoring {
         for (id, writes) in page.index_writes {
             self.update_indexes(context, id, writes);
         }
+        for id in page.proposal_ids {
+            self.report_status_change(context, id);
+        }
         if let Some(next_scan) = page.next_scan {
             self.schedule.add_scan(next_scan);
         }
@@ -111,9 +114,16 @@ impl Authoring {
         key: VideoKey,
         result: Result<Examination, ExaminationError>,
     ) {
+        if result.is_err()
+            && !std::mem::replace(&mut self.schedule.get_deferral(key).is_reported, true)
+        {
+            // Its replaced changes read as waiting until an examination succeeds.
+            self.log_winner_change(context, key, None);
+        }
         match result {
             _ if self.schedule.is_queued(key) => {}
             Ok(examination) => {
+                self.schedule.get_deferral(key).is_reported = false;
                 if examination.examined_rank.is_some() && !examination.updates.is_empty() {
                     // After a crash, the new entries must not be read against the previous winner.
                     context.write(make_examined_rank_write(key, None));
@@ -131,7 +141,7 @@ impl Authoring {
                 if let Some((previous_id, rank)) =
                     examination.previous_id.zip(examination.examined_rank)
                 {
-                    self.log_winner_change(context, key, previous_id, rank.id);
+                    self.log_winner_change(context, key, Some([previous_id, rank.id]));
                 }
                 for edit in examination.pending_attempts {
                     context.push_event(PeerEvent::AdmissionNeeded(edit));
@@ -170,10 +180,15 @@ impl Authoring {
                 self.schedule.get_deferral(key).is_fetching = true;
                 context.push_event(PeerEvent::VersionNeeded(
                     id,
-                    Callback::<Option<VerifiedEdit>>::new(move |this: &mut Self, context, base| {
-                        this.finish_fetch(context, key, |fetched| {
-                            base.is_some_and(|base| fetched.bases.insert(id, base).is_none())
-                        });
+                    Callback::new(move |this: &mut Self, context, result| {
+                        this.finish_fetch(
+                            context,
+                            key,
+                            result,
+                            |fetched, base: Option<VerifiedEdit>| {
+                                base.is_some_and(|base| fetched.bases.insert(id, base).is_none())
+                            },
+                        );
                     }),
                 ));
             }
@@ -200,15 +215,18 @@ impl Authoring {
         let distance = child.rank.edit_number.abs_diff(min_rank.edit_number);
         let limit =
             (distance as usize).saturating_add(FETCH_MARGIN << (2 * deferral.failed_fetch_count));
-        let callback = Callback::new(
-            move |this: &mut Self, context, versions: Vec<VerifiedEdit>| {
-                this.finish_fetch(context, key, |fetched| {
+        let callback = Callback::new(move |this: &mut Self, context, result| {
+            this.finish_fetch(
+                context,
+                key,
+                result,
+                |fetched, versions: Vec<VerifiedEdit>| {
                     let was_missing = !fetched.nodes.contains_key(&id);
                     fetched.add_versions(&versions);
                     was_missing && fetched.nodes.contains_key(&id)
-                });
-            },
-        );
+                },
+            );
+        });
         context.push_event(PeerEvent::AncestorsNeeded {
             key,
             before: Box::new(child.rank),
@@ -219,15 +237,19 @@ impl Authoring {
     }
 
     /// `add_result` returns whether the request brought what was missing.
-    fn finish_fetch(
+    fn finish_fetch<T>(
         &mut self,
         context: &mut Context,
         key: VideoKey,
-        add_result: impl FnOnce(&mut FetchedHistory) -> bool,
+        result: Result<T, LookupThrottled>,
+        add_result: impl FnOnce(&mut FetchedHistory, T) -> bool,
     ) {
         let deferral = self.schedule.get_deferral(key);
         let (fetched, mut delay) = (Arc::make_mut(&mut deferral.fetched), Duration::ZERO);
-        if !add_result(fetched) {
+        let result = result.map(|value| add_result(fetched, value));
+        if result.is_err() {
+            delay = RETRY_INTERVAL;
+        } else if matches!(result, Ok(false)) {
             match FETCH_PAUSES.get(deferral.failed_fetch_count as usize) {
                 Some(pause) => delay = *pause,
                 None => fetched.is_exhausted = true,

@@ -9,7 +9,7 @@ use bifrost_record::{EditId, RoleTable, VideoKey, encode};
 
 use super::ancestry::count_text_bytes;
 use super::own_edit::OwnEdit;
-use super::table::Entry;
+use super::table::{Entry, State};
 use super::{Authoring, AuthoringTimer};
 use crate::runtime::Timer;
 use crate::store::{StoreError, StoreReader, Write};
@@ -57,7 +57,12 @@ fn list_affected_edits(
         if let [previous, winner] = &winners[..]
             && index * text_bytes < MAX_COMPARED_BYTES
             && let Ok(Some(own)) = OwnEdit::load_entry(reader, roles, entry)
-            && own.is_present_in(previous) == own.is_present_in(winner)
+            && let is_present = own.is_present_in(winner)
+            && own.is_present_in(previous) == is_present
+            // Any other absent change has read as waiting until the examination.
+            && (is_present
+                || !matches!(own.entry.state, State::Applied { .. })
+                || own.entry.state.is_settled() && winner.parent() == Some(previous.id()))
         {
             continue;
         }
@@ -67,17 +72,17 @@ fn list_affected_edits(
 }
 
 impl Authoring {
-    /// Records that the examined winner of the video `key` has changed.
+    /// Records that the winner of the video `key` has changed. Without `winner_ids`, the old and the
+    /// new one, all its edits are reported.
     pub(super) fn log_winner_change(
         &mut self,
         context: &mut Context,
         key: VideoKey,
-        previous_id: EditId,
-        winner_id: EditId,
+        winner_ids: Option<[EditId; 2]>,
     ) {
         (self.winner_log.winner_ids.entry(key))
             .and_modify(|ids| *ids = None)
-            .or_insert(Some([previous_id, winner_id]));
+            .or_insert(winner_ids);
         (self.winner_log.due_at).get_or_insert(context.now + COMPARISON_DELAY);
         self.compare_logged_winners(context);
     }

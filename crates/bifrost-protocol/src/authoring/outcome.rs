@@ -10,6 +10,7 @@ use super::own_edit::OwnEdit;
 use super::table::{
     Checkpoint, EditFilter, Entry, IndexItem, State, list_index, read_examined_rank,
 };
+use crate::decisions::is_change_rejected;
 use crate::errors::ConflictCause;
 use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader};
@@ -119,6 +120,16 @@ impl OutcomeReader {
             {
                 Outcome::Changed
             }
+            // A child of the examined winner needs no examination to descend from the witness.
+            State::Applied {
+                witness,
+                is_concurrent: false,
+            } if !own.is_merge_outdated
+                && (Some(witness)..winner_rank).contains(&examined_rank)
+                && winner.and_then(VerifiedEdit::parent) == examined_rank.map(|rank| rank.id) =>
+            {
+                Outcome::Changed
+            }
             State::Waiting
                 if own.stored_entry.is_none()
                     && self.roles.check_edit(&own.edit).is_valid_if_stored() =>
@@ -138,6 +149,11 @@ impl OutcomeReader {
             reapplied_as,
             decision: own.decision,
         }))
+    }
+
+    /// Returns whether this peer knows that a moderator rejected the change of `edit`.
+    pub fn is_rejected(&self, edit: &VerifiedEdit) -> bool {
+        is_change_rejected(&*self.reader, &self.roles, edit)
     }
 
     /// Lists the applied edits that wait for the examination of a new winner. No index has them.

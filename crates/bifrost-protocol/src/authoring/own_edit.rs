@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bifrost_record::{
     Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_change_included,
-    is_change_redundant, merge_bodies,
+    is_change_redundant, is_protection_missing, merge_bodies,
 };
 
 use super::table::{Entry, MergeRecord, State, read_fetched_parent};
@@ -136,9 +136,7 @@ impl OwnEdit {
 
     /// Returns whether the edit changed the protection, and `version` has the other value.
     pub fn is_protection_missing(&self, version: &VerifiedEdit) -> bool {
-        let is_protected = self.edit.is_protected();
-        is_protected != self.parent.as_ref().is_some_and(VerifiedEdit::is_protected)
-            && is_protected != version.is_protected()
+        is_protection_missing(&self.edit, self.parent.as_ref(), version)
     }
 
     pub fn is_included_in(&self, version: &VerifiedEdit) -> bool {

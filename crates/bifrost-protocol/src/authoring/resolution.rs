@@ -1,8 +1,10 @@
 //! The text that resolves a conflict, given the other own edits that lost with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bifrost_record::{Body, EditId, Merge, VerifiedEdit, is_change_included, merge_bodies};
+use bifrost_record::{
+    Body, EditId, Merge, VerifiedEdit, is_change_included, merge_bodies, remove_undone_changes,
+};
 
 use super::OutcomeReader;
 use super::own_edit::OwnEdit;
@@ -48,6 +50,8 @@ impl OutcomeReader {
             ancestor_ids: Vec::new(),
         };
         let mut related_ids = self.list_lineage(edit, &entries);
+        let mut corrected_bodies =
+            self.list_corrected_conflicts(edit, base, &entries, &related_ids)?;
         let mut has_applied_change = false;
         for entry in entries {
             if entry.rank.id == edit.id() {
@@ -75,26 +79,17 @@ impl OutcomeReader {
             };
             related_ids.insert(own.edit.id());
             let is_included = |body| is_change_included(&own_base, &own.edit.body, body);
-            let is_needed = match own.get_state(&self.roles) {
-                State::Conflict(_) if is_ancestor => {
-                    let is_needed = !merge_bodies(&own.edit.body, &own_base, &edit.body)
-                        .conflicts
-                        .is_empty()
-                        || !is_included(&edit.body);
-                    resolution
-                        .ancestor_ids
-                        .extend(is_needed.then(|| own.edit.id()));
-                    is_needed
-                }
-                State::Revoked | State::Rejected => false,
-                _ => {
-                    has_applied_change
-                        && is_included(current)
-                        && !is_included(&resolution.merge.body)
-                }
+            let needed_body = match own.get_state(&self.roles) {
+                State::Conflict(_) if is_ancestor => (corrected_bodies.remove(&own.edit.id()))
+                    .inspect(|_| resolution.ancestor_ids.push(own.edit.id())),
+                State::Revoked | State::Rejected => None,
+                _ => (has_applied_change
+                    && is_included(current)
+                    && !is_included(&resolution.merge.body))
+                .then(|| own.edit.body.clone()),
             };
-            if is_needed {
-                resolution.apply_change(&own_base, &own.edit.body);
+            if let Some(body) = needed_body {
+                resolution.apply_change(&own_base, &body);
                 has_applied_change = true;
             }
         }
@@ -103,6 +98,40 @@ impl OutcomeReader {
         }
         resolution.merge.body.summary.clone_from(&edit.body.summary);
         Ok(resolution)
+    }
+
+    /// Lists the conflicts among `ancestor_ids` whose words `edit` or another listed one changed,
+    /// each with its text without the parts that were undone before.
+    fn list_corrected_conflicts(
+        &self,
+        edit: &VerifiedEdit,
+        base: &Body,
+        entries: &[Entry],
+        ancestor_ids: &BTreeSet<EditId>,
+    ) -> Result<BTreeMap<EditId, Body>, StoreError> {
+        let (mut bodies, mut changes) = (BTreeMap::new(), vec![[base.clone(), edit.body.clone()]]);
+        for entry in entries.iter().rev() {
+            if entry.rank < *edit.rank()
+                && ancestor_ids.contains(&entry.rank.id)
+                && let Some(own) = OwnEdit::load_entry(&*self.reader, &self.roles, entry.clone())?
+                && matches!(own.get_state(&self.roles), State::Conflict(_))
+                && let Some(own_base) = own.get_base()
+            {
+                let correction = changes.iter().rev().find(|[before, after]| {
+                    let without_own = merge_bodies(&own.edit.body, &own_base, before).body;
+                    !merge_bodies(before, after, &without_own)
+                        .conflicts
+                        .is_empty()
+                        || !is_change_included(&without_own, before, after)
+                });
+                if let Some([before, _]) = correction {
+                    let body = remove_undone_changes(&own_base, &own.edit.body, before);
+                    bodies.insert(own.edit.id(), body.clone());
+                    changes.push([own_base.into_owned(), body]);
+                }
+            }
+        }
+        Ok(bodies)
     }
 
     /// Lists `edit` and its stored ancestors, down to the lowest conflict of the ascending `entries`.

@@ -39,6 +39,9 @@ struct Revert {
     /// For each of [`TEXT_FIELDS`], the words whose addition or removal the winner has reversed. They
     /// also show a revert that restored a passage only approximately.
     words: [BTreeSet<String>; 2],
+    /// Those of `words` that consist of letters, and that the version added. Any sentence may add
+    /// such a word too, so it shows an overlap only beside an equal word.
+    plain_words: [BTreeSet<String>; 2],
 }
 
 impl Revert {
@@ -60,19 +63,32 @@ impl Revert {
             });
             words
         });
+        let plain_words = std::array::from_fn(|index| {
+            let old_words = list_changed_words(TEXT_FIELDS[index], &Body::default(), parent);
+            let mut added_words = &words[index] - &old_words;
+            added_words.retain(|word| word.chars().all(char::is_alphabetic));
+            added_words
+        });
         let has_words = words.iter().any(|words| !words.is_empty());
         (has_words || !after.has_equal_text(version)).then(|| Self {
             before: version.clone(),
             after,
             words,
+            plain_words,
         })
     }
 
     /// Returns whether the change from `current` to `merged` overlaps this revert in `field`.
     fn is_overlapped(&self, field: Field, current: &Body, merged: &Body) -> bool {
-        if (TEXT_FIELDS.iter().zip(&self.words)).any(|(other, words)| {
-            *other == field && !words.is_disjoint(&list_changed_words(field, current, merged))
-        }) {
+        if let Some(index) = TEXT_FIELDS.iter().position(|other| *other == field)
+            && (self.words[index].intersection(&list_changed_words(field, current, merged))).any(
+                |word| {
+                    !self.plain_words[index].contains(word)
+                        || !list_word_pairs(field, &self.before, word)
+                            .is_disjoint(&list_word_pairs(field, merged, word))
+                },
+            )
+        {
             return true;
         }
         let [before, after, current, merged] =
@@ -142,16 +158,25 @@ fn list_overlapped_fields<'a>(
     fields
 }
 
+fn split_words(field: Field, body: &Body) -> std::str::SplitWhitespace<'_> {
+    match field {
+        Field::Title => body.title.split_whitespace(),
+        _ => body.synopsis.split_whitespace(),
+    }
+}
+
+/// Lists the pairs of adjacent words in the text `field` that have `word`. `""` is an end of the text.
+fn list_word_pairs<'a>(field: Field, body: &'a Body, word: &str) -> BTreeSet<(&'a str, &'a str)> {
+    let words = split_words(field, body);
+    let pairs = [""].into_iter().chain(words.clone()).zip(words.chain([""]));
+    pairs
+        .filter(|(first, second)| [*first, *second].contains(&word))
+        .collect()
+}
+
 /// Lists the words that occur in the text `field` of only one of the bodies.
 fn list_changed_words(field: Field, first: &Body, second: &Body) -> BTreeSet<String> {
-    let [first, second] = [first, second].map(|body| {
-        let text = if field == Field::Title {
-            &body.title
-        } else {
-            &body.synopsis
-        };
-        BTreeSet::from_iter(text.split_whitespace())
-    });
+    let [first, second] = [first, second].map(|body| BTreeSet::from_iter(split_words(field, body)));
     first
         .symmetric_difference(&second)
         .map(|word| word.to_string())

@@ -40,6 +40,8 @@ pub(super) struct Deferral {
     pub fetched: Arc<FetchedHistory>,
     pub failed_fetch_count: u32,
     pub is_fetching: bool,
+    /// Whether the user has been told that the examination is delayed.
+    pub is_reported: bool,
 }
 
 /// A source of videos to queue.
@@ -56,6 +58,8 @@ pub(super) struct ScanPage {
     pub keys: Vec<VideoKey>,
     /// The result of [`Entry::list_index_writes`] for each edit.
     pub index_writes: Vec<(EditId, Vec<Write>)>,
+    /// The proposals, whose visibility a revocation can change without a change of any index.
+    pub proposal_ids: Vec<EditId>,
     pub next_scan: Option<Scan>,
 }
 
@@ -88,6 +92,8 @@ impl Scan {
                         let writes = own.entry.list_index_writes(reader, &own.get_state(roles));
                         page.index_writes
                             .push((item.id, writes.unwrap_or_default()));
+                        let is_proposal = own.edit.is_protected() && !own.edit.is_fix();
+                        page.proposal_ids.extend(is_proposal.then_some(item.id));
                         let is_examined = !own.entry.state.is_settled() || own.is_merge_outdated;
                         page.keys.extend(is_examined.then_some(item.key));
                     }

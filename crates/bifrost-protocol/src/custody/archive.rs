@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, Validity, decode, encode, verify_edits};
+use bifrost_record::{Edit, EditId, Validity, VerifiedEdit, decode, encode, verify_edits};
 
 use super::retained::UNARCHIVED_PREFIX;
 use super::{Custody, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
@@ -158,13 +158,7 @@ impl Custody {
                         context.write_metadata(Table::Custody, key, None);
                     }
                 }
-                let mut byte_count = 0;
-                let edits: Vec<Edit> = (missing_edits.iter().map(|edit| Edit::clone(edit)))
-                    .take_while(|edit| {
-                        byte_count += encode(edit).len();
-                        byte_count <= MAX_BATCH_BYTES
-                    })
-                    .collect();
+                let edits = collect_batch(missing_edits);
                 if !edits.is_empty() {
                     context.send(link, Channel::Bulk, CustodyMessage::Deposit { edits });
                 }
@@ -185,26 +179,47 @@ impl Custody {
         {
             return Ok(());
         }
-        let community = context.community;
-        context.spawn_job(
-            move || verify_edits(&community, edits),
-            move |_: &mut Self, context, results| {
-                for result in results {
-                    match result {
-                        Ok(edit) => {
-                            if let crate::Acceptance::Superseded { .. } = context.accept_edit(&edit)
-                            {
-                                context.record_missed_edit(&edit)
-                            }
-                        }
-                        Err(error) => {
-                            return context
-                                .push_event(PeerEvent::ViolationDetected(link, error.into()));
-                        }
-                    }
+        verify_batch(context, link, edits, |_, context, edits| {
+            for edit in edits {
+                if let crate::Acceptance::Superseded { .. } = context.accept_edit(&edit) {
+                    context.record_missed_edit(&edit)
                 }
-            },
-        );
+            }
+        });
         Ok(())
     }
+}
+
+/// Returns the first of `edits`, as many as fit in one message.
+pub(super) fn collect_batch(edits: impl IntoIterator<Item = VerifiedEdit>) -> Vec<Edit> {
+    let mut byte_count = 0;
+    (edits.into_iter().map(|edit| Edit::clone(&edit)))
+        .take_while(|edit| {
+            byte_count += encode(edit).len();
+            byte_count <= MAX_BATCH_BYTES
+        })
+        .collect()
+}
+
+/// Verifies the `edits` from `link` in a job, and passes those before the first invalid one to `finish`.
+pub(super) fn verify_batch(
+    context: &mut Context,
+    link: LinkId,
+    edits: Vec<Edit>,
+    finish: impl FnOnce(&mut Custody, &mut Context, Vec<VerifiedEdit>) + Send + 'static,
+) {
+    let community = context.community;
+    context.spawn_job(
+        move || verify_edits(&community, edits),
+        move |this: &mut Custody, context, results| {
+            let edits = Vec::from_iter(results.into_iter().map_while(|result| {
+                result
+                    .map_err(|error| {
+                        context.push_event(PeerEvent::ViolationDetected(link, error.into()))
+                    })
+                    .ok()
+            }));
+            finish(this, context, edits);
+        },
+    );
 }

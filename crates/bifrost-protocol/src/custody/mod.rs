@@ -123,8 +123,8 @@ impl Component for Custody {
             } => self.handle_renewal(context, link, *edit, age_ms, request_count)?,
             CustodyMessage::Renewed { id } => self.handle_renewal_confirmation(context, link, id),
             CustodyMessage::Recall => self.handle_recall_request(context, link),
-            CustodyMessage::Recalled { edits } => {
-                self.handle_recalled_edits(context, link, edits)?
+            CustodyMessage::Recalled { edits, has_more } => {
+                self.handle_recalled_edits(context, link, edits, has_more)?
             }
             CustodyMessage::Offer { ids } => self.handle_archive_offer(context, link, ids)?,
             CustodyMessage::Missing { indexes } => {

@@ -6,47 +6,74 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use bifrost_record::{Edit, PeerId, RoleTable, VideoKey, encode, verify_edits};
+use bifrost_record::{Edit, EditId, PeerId, RoleTable, VideoKey};
 
-use super::{Custody, CustodyMessage, MAX_BATCH_BYTES, check_batch_length};
+use super::archive::{collect_batch, verify_batch};
+use super::{Custody, CustodyMessage, check_batch_length};
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::sync::DiskState;
-use crate::store::{Principal, StoreError, StoreReader, VersionKind, Write};
+use crate::runtime::MetadataTable;
+use crate::store::{Principal, StoreError, StoreReader, Table, VersionKind, Write};
 use crate::{Channel, Context, LinkId};
 
-/// Limit on the neighbors that are asked between a disk loss and the next restart.
+/// The number of neighbors that are still to be asked after a disk loss.
+const REMAINING_COUNT: MetadataTable<usize> = MetadataTable::new(Table::OwnEdits);
+const REMAINING_COUNT_KEY: &[u8] = b"recall";
 const MAX_REQUEST_COUNT: usize = 64;
-/// Limits on the videos that are read for one answer, and on its edits.
+/// Limit on the pages that are requested from one neighbor.
+const MAX_PAGE_COUNT: usize = 1024;
+/// Limits on the videos that are read for one page, and on each of its two kinds of edits.
 const MAX_VIDEO_COUNT: usize = 16_384;
 const MAX_EDIT_COUNT: usize = 64;
+
+/// The start of a page: a video, and the lowest id of its edits.
+type Cursor = (VideoKey, Option<EditId>);
 
 #[derive(Default)]
 pub(super) struct RecallState {
     has_lost_disk: bool,
-    request_count: usize,
+    /// The value of [`REMAINING_COUNT`], once it is read.
+    remaining_count: Option<usize>,
     /// The neighbors that await an answer. One job at a time reads for them.
     requesting_links: BTreeSet<LinkId>,
     is_job_running: bool,
 }
 
-/// Each link carries at most one request in each direction.
-#[derive(Default)]
+/// Each link carries at most one listing in each direction.
 pub(super) struct RecallLinkState {
-    has_sent_request: bool,
+    requested_page_count: usize,
     expects_answer: bool,
-    has_received_request: bool,
+    /// The next page for the neighbor. `None` after the last one, and while one is read.
+    cursor: Option<Cursor>,
 }
 
-/// Lists valid edits of `author`: first those from which the winner is not known to descend, and
-/// then the newest.
+impl Default for RecallLinkState {
+    fn default() -> Self {
+        Self {
+            requested_page_count: 0,
+            expects_answer: false,
+            cursor: Some((VideoKey(0), None)),
+        }
+    }
+}
+
+/// Lists valid edits of `author`, and returns the cursor of the next page. The pages have all edits
+/// from which the winner is not known to descend, and each has the newest others of its videos.
 fn list_authors_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     author: PeerId,
-) -> Result<Vec<Edit>, StoreError> {
-    let mut candidates = BTreeSet::new();
-    for key in reader.list_principal_videos(Principal::Key(author), VideoKey(0), MAX_VIDEO_COUNT)? {
+    cursor: Cursor,
+) -> Result<(Vec<Edit>, Option<Cursor>), StoreError> {
+    let (mut lost_edits, mut ancestors, mut next_cursor) = (BTreeSet::new(), BTreeSet::new(), None);
+    let keys =
+        reader.list_principal_videos(Principal::Key(author), cursor.0, MAX_VIDEO_COUNT + 1)?;
+    for (index, key) in keys.into_iter().enumerate() {
+        if index == MAX_VIDEO_COUNT || lost_edits.len() >= MAX_EDIT_COUNT {
+            next_cursor = Some((key, None));
+            break;
+        }
         let (mut parent_ids, mut own_ranks, mut ancestor_id) = (BTreeMap::new(), Vec::new(), None);
         // A corrupt version hides only the later ones of its video.
         let _ = reader.visit_versions(key, &mut |version| {
@@ -68,47 +95,80 @@ fn list_authors_edits(
             ancestor_id = parent_ids.remove(&id).flatten();
         }
         for rank in own_ranks {
-            let is_ancestor = !parent_ids.contains_key(&rank.id);
-            candidates.insert((is_ancestor, Reverse(rank.timestamp_ms), rank.id));
-            if candidates.len() > MAX_EDIT_COUNT {
-                candidates.pop_last();
+            if !parent_ids.contains_key(&rank.id) {
+                ancestors.insert((Reverse(rank.timestamp_ms), rank.id));
+            } else if (key, Some(rank.id)) >= cursor {
+                lost_edits.insert((key, rank.id));
+            }
+            if ancestors.len() > MAX_EDIT_COUNT {
+                ancestors.pop_last();
             }
         }
     }
-    let mut byte_count = 0;
-    let edits = (candidates.iter())
-        .filter_map(|(.., id)| reader.get_edit(id).ok()?)
-        .map(|edit| Edit::clone(&edit))
-        .take_while(|edit| {
-            byte_count += encode(edit).len();
-            byte_count <= MAX_BATCH_BYTES
-        });
-    Ok(edits.collect())
+    let read_edit = |id: &EditId| reader.get_edit(id).ok()?;
+    let lost_edits = Vec::from_iter(
+        (lost_edits.iter().filter_map(|(_, id)| read_edit(id))).take(MAX_EDIT_COUNT + 1),
+    );
+    let edits = collect_batch(
+        (lost_edits.iter().take(MAX_EDIT_COUNT).cloned())
+            .chain(ancestors.iter().filter_map(|(_, id)| read_edit(id))),
+    );
+    let omitted_edit = lost_edits.get(edits.len().min(MAX_EDIT_COUNT));
+    Ok((
+        edits,
+        omitted_edit
+            .map(|edit| (edit.key(), Some(edit.id())))
+            .or(next_cursor),
+    ))
+}
+
+impl RecallState {
+    fn set_remaining_count(&mut self, context: &mut Context, count: usize) {
+        self.remaining_count = Some(count);
+        REMAINING_COUNT.write_value(context, REMAINING_COUNT_KEY, &count);
+    }
 }
 
 impl Custody {
     /// Asks the neighbor on `link` for this peer's edits, if this peer has lost its disk.
     pub(super) fn send_recall_request(&mut self, context: &mut Context, link: LinkId) {
-        self.recall.has_lost_disk |= context.status.disk == DiskState::Replaced;
-        if self.recall.has_lost_disk
-            && self.recall.request_count < MAX_REQUEST_COUNT
+        if context.status.disk == DiskState::Replaced
+            && !std::mem::replace(&mut self.recall.has_lost_disk, true)
+        {
+            self.recall.set_remaining_count(context, MAX_REQUEST_COUNT);
+        }
+        let remaining_count = *self.recall.remaining_count.get_or_insert_with(|| {
+            (REMAINING_COUNT.read_value(&*context.reader, REMAINING_COUNT_KEY))
+                .map_or(MAX_REQUEST_COUNT, Option::unwrap_or_default)
+        });
+        if remaining_count > 0
             && context.is_ready()
             && context
                 .links
                 .get(&link)
                 .is_some_and(|state| state.is_ready())
             && let Some(state) = self.get_custody_link(context, link)
-            && !std::mem::replace(&mut state.recall.has_sent_request, true)
+            && state.recall.requested_page_count == 0
         {
+            self.recall
+                .set_remaining_count(context, remaining_count - 1);
+            self.request_recall_page(context, link);
+        }
+    }
+
+    fn request_recall_page(&mut self, context: &mut Context, link: LinkId) {
+        if let Some(state) = self.get_custody_link(context, link)
+            && state.recall.requested_page_count < MAX_PAGE_COUNT
+        {
+            state.recall.requested_page_count += 1;
             state.recall.expects_answer = true;
-            self.recall.request_count += 1;
             context.send(link, Channel::Bulk, CustodyMessage::Recall);
         }
     }
 
     pub(super) fn handle_recall_request(&mut self, context: &mut Context, link: LinkId) {
         if let Some(state) = self.get_custody_link(context, link)
-            && !std::mem::replace(&mut state.recall.has_received_request, true)
+            && state.recall.cursor.is_some()
         {
             self.recall.requesting_links.insert(link);
             self.answer_recall_request(context);
@@ -124,6 +184,9 @@ impl Custody {
         let Some(link) = state.requesting_links.pop_first() else {
             return;
         };
+        let Some(cursor) = self.links.entry(link).or_default().recall.cursor.take() else {
+            return;
+        };
         state.is_job_running = true;
         let (reader, roles, author) = (
             context.reader.clone(),
@@ -131,10 +194,18 @@ impl Custody {
             context.links[&link].peer,
         );
         context.spawn_job(
-            move || list_authors_edits(&*reader, &roles, author).unwrap_or_default(),
-            move |this: &mut Self, context, edits| {
-                if !edits.is_empty() && context.links.contains_key(&link) {
-                    context.send(link, Channel::Bulk, CustodyMessage::Recalled { edits });
+            move || list_authors_edits(&*reader, &roles, author, cursor).unwrap_or_default(),
+            move |this: &mut Self, context, (edits, next_cursor)| {
+                let has_more = next_cursor.is_some();
+                if let Some(state) = this.get_custody_link(context, link)
+                    && (has_more || !edits.is_empty())
+                {
+                    state.recall.cursor = next_cursor;
+                    context.send(
+                        link,
+                        Channel::Bulk,
+                        CustodyMessage::Recalled { edits, has_more },
+                    );
                 }
                 this.recall.is_job_running = false;
                 this.answer_recall_request(context);
@@ -147,33 +218,31 @@ impl Custody {
         context: &mut Context,
         link: LinkId,
         edits: Vec<Edit>,
+        has_more: bool,
     ) -> Result<(), Violation> {
-        check_batch_length(edits.len())?;
+        check_batch_length(edits.len().max(has_more.into()))?;
         if !(self.get_custody_link(context, link))
             .is_some_and(|state| std::mem::take(&mut state.recall.expects_answer))
         {
             return Ok(());
         }
-        let community = context.community;
-        context.spawn_job(
-            move || Result::<Vec<_>, _>::from_iter(verify_edits(&community, edits)),
-            move |_: &mut Self, context, result| {
-                let edits = result.unwrap_or_else(|error| {
-                    context.push_event(PeerEvent::ViolationDetected(link, error.into()));
-                    Vec::new()
-                });
-                for edit in edits {
-                    if edit.author() == context.peer_id()
-                        && context.roles.check_edit(&edit).is_valid_if_stored()
-                        && context.catalog.is_accepting_writes()
-                        && !matches!(context.reader.get_edit(&edit.id()), Ok(Some(_)))
-                    {
-                        context.write(Write::Retain { edit: edit.clone() });
-                        context.push_event(PeerEvent::OwnEditRecalled(edit));
-                    }
+        verify_batch(context, link, edits, move |_, context, edits| {
+            for edit in edits {
+                if edit.author() == context.peer_id()
+                    && context.roles.check_edit(&edit).is_valid_if_stored()
+                    && context.catalog.is_accepting_writes()
+                    && !matches!(context.reader.get_edit(&edit.id()), Ok(Some(_)))
+                {
+                    context.write(Write::Retain { edit: edit.clone() });
+                    context.push_event(PeerEvent::OwnEditRecalled(edit));
                 }
-            },
-        );
+            }
+            if has_more {
+                context.defer_until_durable(move |this: &mut Self, context| {
+                    this.request_recall_page(context, link)
+                });
+            }
+        });
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bifrost_record::{
     Body, EditId, EditKind, EndorsementKind, PeerId, Signed, Validity, VerifiedEdit, decode,
-    encode, merge_edit,
+    encode, format_acceptance_summary, merge_edit,
 };
 
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
@@ -178,7 +178,7 @@ impl Moderation {
         }) {
             return Ok(winner.id());
         }
-        body.summary = format!("Accepted edit {} by {}", edit.id(), edit.author());
+        body.summary = format_acceptance_summary(edit.get_change_id(), edit.author());
         let fix = context.sign_own_edit(
             edit.video(),
             winner,

@@ -1,7 +1,7 @@
 //! Routes each event to the components that it concerns.
 
 use crate::Peer;
-use crate::events::PeerEvent;
+use crate::events::{LookupThrottled, PeerEvent};
 use crate::message::membership::Probe;
 use crate::message::sync::HistoryQuery;
 use crate::runtime::Component;
@@ -152,9 +152,12 @@ impl Peer {
             PeerEvent::RevalidationFinished { has_restored } => self
                 .sync
                 .resume_sync_after_restoration(context, has_restored),
+            PeerEvent::VersionNeeded(_, callback) if !self.sync.has_lookup_slot() => {
+                callback.invoke(context, Err(LookupThrottled))
+            }
             PeerEvent::VersionNeeded(id, callback) => {
                 self.sync.fetch_version(context, id, |_, context, edit| {
-                    callback.invoke(context, edit)
+                    callback.invoke(context, Ok(edit))
                 });
             }
             PeerEvent::AncestorsNeeded {
@@ -174,8 +177,11 @@ impl Peer {
                     query,
                     HistoryScope::UntilFound(required_id),
                     |_, context, page| {
-                        callback
-                            .invoke(context, page.map(|page| page.versions).unwrap_or_default());
+                        let result = match page {
+                            Ok(page) if page.is_throttled => Err(LookupThrottled),
+                            page => Ok(page.map(|page| page.versions).unwrap_or_default()),
+                        };
+                        callback.invoke(context, result);
                     },
                 );
             }

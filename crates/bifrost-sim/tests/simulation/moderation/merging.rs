@@ -1,7 +1,9 @@
 //! The reapplication of edits that lose to concurrent ones, and their outcomes.
 
+mod disk_loss;
 mod known_issues_merging;
 mod lost_changes;
+mod needless_conflicts;
 mod status;
 mod waiting;
 

@@ -393,3 +393,49 @@ async fn concurrent_lookups_of_an_edit_all_find_it() -> Result<()> {
     );
     result
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_page_lists_the_edits_of_an_accepted_reapplication_as_merged() -> Result<()> {
+    let cluster = launch_members().await?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    publish_title(&cluster, AUTHOR, 1, "Tide").await?;
+    let (video, emulator) = (make_video_id(1), cluster.get_emulator());
+    emulator.set_partition(&[vec![AUTHOR], vec![0, 2, 3, 4, 5]], false);
+    for option in ["--title Moon", "--add-tag sea"] {
+        super::moderation::run_command(
+            &cluster,
+            AUTHOR,
+            &format!("edit {video} {option} --timeout 0"),
+        )?;
+    }
+    read_text(&cluster, OWNER, &format!("fix {video} --synopsis Fixed"))?;
+    emulator.heal_partition();
+    wait_until_value(&cluster, [OWNER], "review", "/total_count", json!(1)).await?;
+    let queue = read_json(&cluster, OWNER, "review")?;
+    let proposal_id = queue["items"][0]["edit"]["edit_id"].as_str().unwrap();
+    read_text(&cluster, OWNER, &format!("accept {proposal_id}"))?;
+    read_text(
+        &cluster,
+        OWNER,
+        &format!("fix {video} --title Sun --remove-tag sea"),
+    )?;
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    for limit in [100, 1] {
+        let listing = (&*format_history_path(1), "versions", "cursor");
+        let items = list_all_pages(&cluster, READER, listing, || limit).await?;
+        assert_eq!(
+            Vec::from_iter(items.iter().map(|item| &item[1])),
+            [
+                "current",
+                "ancestor",
+                "ancestor",
+                "concurrent",
+                "concurrent",
+                "ancestor"
+            ],
+            "limit {limit}"
+        );
+    }
+    Ok(())
+}

@@ -396,3 +396,27 @@ fn removal_of_a_change_that_was_reapplied_below_its_rank_is_final() {
     simulation.run_for(seconds(60));
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
+
+#[test]
+fn resolution_omits_an_earlier_conflict_that_only_another_author_changed() {
+    let mut simulation = start_partition(19);
+    let first = set_title(&mut simulation, AUTHOR, "Left");
+    set_title(&mut simulation, 3, "Corrected");
+    let base = get_body(&simulation, AUTHOR);
+    assert_eq!(base.title, "Corrected");
+    let second = change_body(&mut simulation, AUTHOR, |body| body.synopsis += " Mine.");
+    set_title(&mut simulation, 6, "Right");
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [second.id(), first.id()]
+    );
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let resolution =
+        (reader.compute_resolution(&second, &base, &get_body(&simulation, AUTHOR))).unwrap();
+    assert_eq!(
+        (&*resolution.merge.body.title, resolution.ancestor_ids),
+        ("Right", Vec::new())
+    );
+}

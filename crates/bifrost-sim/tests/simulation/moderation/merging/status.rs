@@ -153,3 +153,42 @@ fn accepted_change_that_a_shared_reapplication_showed_is_no_conflict() {
     simulation.run_for(seconds(60));
     assert_listed_outcome(&simulation, &proposal, Outcome::Changed);
 }
+
+#[test]
+fn deletion_is_included_after_an_unrelated_addition_at_its_position() {
+    let mut simulation = start_with_guest(2);
+    set_title(&mut simulation, 1, "Trains. The bridge fell.");
+    let edit = set_title(&mut simulation, AUTHOR, "Trains.");
+    set_title(&mut simulation, 1, "Trains. The music is new.");
+    assert_listed_outcome(&simulation, &edit, Outcome::Included);
+    set_title(&mut simulation, 1, "Trains. The old bridge fell.");
+    assert_listed_outcome(&simulation, &edit, Outcome::Changed);
+}
+
+#[test]
+fn replaced_change_that_waits_for_history_is_reported() {
+    let mut simulation = start_with_guest(20);
+    let base = add_tag(&mut simulation, 1, "noir");
+    let edit = set_title(&mut simulation, AUTHOR, "Corrected");
+    set_title(&mut simulation, 1, "Replaced");
+    simulation.take_observations();
+    let winner = super::super::outcomes::sign_chain(&simulation, base.clone(), 5, &base.body);
+    (simulation.call(1, |peer| peer.submit_foreign_edit(Edit::clone(&winner)))).unwrap();
+    simulation.run_for(seconds(5));
+    assert_listed_outcome(&simulation, &edit, Outcome::Waiting);
+    assert!(take_status_event(&mut simulation, &edit));
+}
+
+#[test]
+fn revocation_of_a_rejected_proposal_is_reported() {
+    let mut simulation = start_with_guest(21);
+    submit_fix(&mut simulation, 0, 0, "Fixed", true);
+    simulation.run_for(seconds(2));
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    simulation.run_for(seconds(30));
+    (simulation.call(0, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.take_observations();
+    roll_back_peer(&mut simulation, AUTHOR);
+    assert!(take_status_event(&mut simulation, &edit));
+}

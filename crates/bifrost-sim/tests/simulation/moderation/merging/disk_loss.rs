@@ -1,0 +1,72 @@
+//! Neighbors return the losing edits of an author that has lost its disk.
+
+use super::*;
+
+const AUTHOR: usize = 2;
+
+fn start_with_disk_markers(seed: u64) -> Simulation {
+    let mut config = SimulationConfig::with_roles(seed, 2, 8, 0).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    start_community(config)
+}
+
+fn replace_authors_disk(simulation: &mut Simulation) {
+    simulation.wipe(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(300));
+}
+
+#[test]
+fn all_of_many_losing_edits_are_listed_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(1);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    simulation.run_for(seconds(60));
+    for index in 0..150 {
+        set_title(&mut simulation, AUTHOR, &format!("Left{index}"));
+    }
+    submit_fix(&mut simulation, 1, 0, "Right", false);
+    heal_partition(&mut simulation);
+    replace_authors_disk(&mut simulation);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len(),
+        150
+    );
+}
+
+#[test]
+fn losing_edit_is_listed_if_its_holders_return_after_the_next_restart() {
+    let mut simulation = start_with_disk_markers(2);
+    let holders = [3, 4, 5];
+    simulation.partition(&[vec![AUTHOR, 3, 4, 5], vec![0, 1, 6, 7, 8, 9]]);
+    let edit = set_title(&mut simulation, AUTHOR, "Left");
+    extend_branch(&mut simulation, 6, 2);
+    simulation.run_for(seconds(60));
+    for index in holders.into_iter().chain([AUTHOR]) {
+        simulation.stop(index);
+    }
+    simulation.heal();
+    replace_authors_disk(&mut simulation);
+    assert!(simulation.get_peer(AUTHOR).is_ready());
+    simulation.stop(AUTHOR);
+    for index in holders.into_iter().chain([AUTHOR]) {
+        simulation.start(index);
+        simulation.run_for(seconds(60));
+    }
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [edit.id()]
+    );
+}
+
+#[test]
+fn resolved_conflict_is_not_listed_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(3);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = set_title(&mut simulation, AUTHOR, "Left");
+    set_title(&mut simulation, 6, "Right");
+    heal_partition(&mut simulation);
+    set_title(&mut simulation, AUTHOR, "Left");
+    set_title(&mut simulation, 6, "Later");
+    replace_authors_disk(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}

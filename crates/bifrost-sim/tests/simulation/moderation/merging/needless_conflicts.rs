@@ -1,0 +1,90 @@
+//! An edit that can be merged, or that the winner already has, is no conflict.
+
+use bifrost_protocol::sync::{HistoryQuery, HistoryScope};
+
+use super::lost_changes::{isolate_peer, start_with_guest};
+use super::*;
+
+const AUTHOR: usize = 2;
+
+#[test]
+fn word_that_was_removed_elsewhere_is_merged() {
+    let mut simulation = start_with_guest(1);
+    set_title(&mut simulation, 1, "Trains leave at dawn. The bridge fell.");
+    isolate_peer(&mut simulation, AUTHOR);
+    let edit = set_title(
+        &mut simulation,
+        AUTHOR,
+        "Trains leave at dawn during May. The bridge fell.",
+    );
+    for word in ["during", "on"] {
+        set_title(
+            &mut simulation,
+            1,
+            &format!("Trains leave at dawn. The bridge fell. Shot {word} film."),
+        );
+    }
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
+
+#[test]
+fn equal_change_that_a_successor_extended_is_included() {
+    let mut simulation = start_with_guest(2);
+    set_title(&mut simulation, 1, "Shot in Spain");
+    isolate_peer(&mut simulation, AUTHOR);
+    let edit = set_title(&mut simulation, AUTHOR, "Shot in Peru");
+    for title in ["Shot in Peru", "Shot in Peru and Chile"] {
+        set_title(&mut simulation, 1, title);
+    }
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+}
+
+#[test]
+fn rollback_merges_all_conflicts_of_a_video() {
+    let mut simulation = start_with_guest(3);
+    isolate_peer(&mut simulation, AUTHOR);
+    for index in 0..20 {
+        add_tag(&mut simulation, AUTHOR, &format!("tag{index}"));
+    }
+    let expected_tags = get_body(&simulation, AUTHOR).tags;
+    submit_fix(&mut simulation, 0, 0, "Fixed", false);
+    simulation.run_for(seconds(10));
+    change_body(&mut simulation, 1, |body| body.deleted = true);
+    heal_partition(&mut simulation);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len(),
+        20
+    );
+    roll_back_peer(&mut simulation, 1);
+    assert!(get_body(&simulation, 0).tags.ends_with(&expected_tags[2..]));
+}
+
+#[test]
+fn throttled_lookups_do_not_count_as_missing_history() {
+    let mut simulation = start_with_guest(4);
+    isolate_peer(&mut simulation, AUTHOR);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    simulation.run_for(seconds(120));
+    extend_branch(&mut simulation, 1, 4);
+    simulation.run_for(seconds(120));
+    // Each lookup then waits for the archive.
+    simulation.stop(0);
+    simulation.heal();
+    for _ in 0..1200 {
+        for _ in 0..16 {
+            let query = HistoryQuery {
+                key: make_video(1).compute_key(),
+                before: None,
+                limit: 1,
+            };
+            simulation.call(AUTHOR, |peer| {
+                peer.fetch_history(query, HistoryScope::All(Vec::new()), |_, _| {})
+            });
+        }
+        simulation.run_for(seconds(1) / 10);
+    }
+    simulation.run_for(seconds(30));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
