@@ -8,6 +8,7 @@ use std::time::Duration;
 use bifrost_record::{EditId, EndorsementKind, PeerId, Role, Target, Validity, VerifiedEdit};
 use rand::RngExt;
 
+use super::charges::{Payment, convert_to_prepayment, remove_payment, try_collect_payment};
 use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
 use super::{Admission, GUEST_QUOTA};
@@ -21,15 +22,10 @@ use crate::message::membership::RequestKind;
 use crate::message::{IdPrefix64, Violation, shorten_id};
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::PeerRoute;
-use crate::runtime::MetadataTable;
 use crate::scheduler::quotas::{Account, Resource};
-use crate::store::Table;
 use crate::trust::allowance_meter::Applicant;
 use crate::trust::flows::DEFERRAL_COUNTER_STEP;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
-
-/// The price of each edit that was paid at this member, under [`make_payment_key`].
-const PAYMENTS: MetadataTable<u64> = MetadataTable::new(Table::Admission);
 
 /// How long a payment may wait for the disk before this member takes no more.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,27 +62,6 @@ pub(super) struct EndorserState {
     recent_addresses: VecDeque<IpAddr>,
     /// The paid edits whose publication waits for the disk, each with the time of its payment.
     unpublished_ids: BTreeMap<EditId, Instant>,
-}
-
-fn make_payment_key(id: &EditId) -> Vec<u8> {
-    [&b"payment:"[..], &id.0].concat()
-}
-
-/// Takes the price of `edit` from its author's uploads, unless an earlier request has paid it.
-fn try_collect_payment(context: &mut Context, edit: &VerifiedEdit) -> bool {
-    let key = make_payment_key(&edit.id());
-    let Ok(earlier_payment) = PAYMENTS.read_value(&*context.reader, &key) else {
-        return false;
-    };
-    if earlier_payment.is_some() {
-        return true;
-    }
-    let price_bytes = context.roles.get_policy().endorsement_price_bytes;
-    let is_paid = context.try_spend_received_bytes(&edit.author(), price_bytes);
-    if is_paid {
-        PAYMENTS.write_value(context, &key, &price_bytes);
-    }
-    is_paid
 }
 
 impl Admission {
@@ -356,8 +331,9 @@ impl Admission {
         } else if self.endorser.unpublished_ids.contains_key(&edit.id()) {
             return Answer::Paid;
         }
+        let payment = try_collect_payment(context, edit);
         let (kind, label) = match refusal {
-            _ if try_collect_payment(context, edit) => (EndorsementKind::Paid, "paid"),
+            _ if payment.is_some() => (EndorsementKind::Paid, "paid"),
             Some(answer) => return answer,
             None => (EndorsementKind::Allowance, "allowance"),
         };
@@ -376,14 +352,11 @@ impl Admission {
         let Ok(edit) = context.sign_endorsement(edit, kind) else {
             return Answer::Declined;
         };
-        if kind == EndorsementKind::Paid {
+        if let Some(payment) = payment {
             self.endorser.unpublished_ids.insert(edit.id(), context.now);
             // A crash must not forget the payment for an endorsement that has left this peer.
             context.defer_until_durable(move |this: &mut Self, context| {
-                this.endorser.unpublished_ids.remove(&edit.id());
-                if !this.has_revoked_copy(context, &edit) {
-                    context.publish_edit(&edit);
-                }
+                this.publish_paid_edit(context, &edit, payment);
             });
             return Answer::Paid;
         }
@@ -391,6 +364,28 @@ impl Admission {
         match context.publish_edit(&edit) {
             Acceptance::Won => Answer::Published,
             _ => Answer::Declined,
+        }
+    }
+
+    /// Publishes `edit`, whose `payment` is durable, unless another endorsement has arrived first.
+    fn publish_paid_edit(&mut self, context: &mut Context, edit: &VerifiedEdit, payment: Payment) {
+        self.endorser.unpublished_ids.remove(&edit.id());
+        let is_endorsed = [
+            context.reader.get_winner(edit.key()),
+            context.reader.get_edit(&edit.id()),
+        ]
+        .into_iter()
+        .filter_map(|copy| copy.ok()?)
+        .any(|copy| copy.id() == edit.id() && context.roles.check_edit(&copy) == Validity::Valid);
+        if self.has_revoked_copy(context, edit) {
+            remove_payment(context, edit);
+        } else if is_endorsed && payment == Payment::New {
+            convert_to_prepayment(context, edit);
+        } else if !matches!(
+            context.publish_edit(edit),
+            Acceptance::StoreBusy | Acceptance::StoreFailed(_)
+        ) {
+            remove_payment(context, edit);
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod applicant;
 mod author_quota;
+mod charges;
 mod delegation;
 mod endorser;
 mod payment;

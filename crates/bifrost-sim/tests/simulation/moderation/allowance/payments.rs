@@ -160,6 +160,73 @@ fn edit_is_paid_once_if_the_guest_turns_to_a_second_member() {
     );
 }
 
+/// The guest has uploaded the price of one edit to members 1 and 2. Member 1 takes it for an edit
+/// that member 2 publishes first.
+fn pay_for_unneeded_endorsement() -> Simulation {
+    let mut simulation = start_without_allowance(1);
+    record_upload(&mut simulation, GUEST, 1, PRICE_BYTES);
+    simulation.run_for(seconds(2));
+    simulation.set_disk_full(1, true);
+    let edit = submit_edit(&mut simulation, GUEST, 0, "Paid");
+    simulation.wait_until(seconds(10), "the payment", |simulation| {
+        get_spent_bytes(simulation, 1) > 0
+    });
+    record_upload(&mut simulation, GUEST, 2, PRICE_BYTES);
+    simulation.run_for(seconds(30));
+    simulation.set_disk_full(1, false);
+    simulation.wait_until_shown(seconds(10), &edit);
+    simulation.run_for(seconds(150));
+    simulation
+}
+
+/// Submits one edit for each of `numbers`, and returns how many of the guest's edits are shown.
+fn submit_paid_edits(simulation: &mut Simulation, numbers: std::ops::Range<u64>) -> usize {
+    simulation.wait_until_ready();
+    for number in numbers {
+        submit_edit(simulation, GUEST, number, "Paid");
+        simulation.run_for(seconds(30));
+    }
+    count_shown(simulation, "Paid")
+}
+
+#[test]
+fn payment_for_an_unneeded_endorsement_buys_exactly_one_other() {
+    let mut simulation = pay_for_unneeded_endorsement();
+    simulation.kill(1);
+    simulation.start(1);
+    assert_eq!(submit_paid_edits(&mut simulation, 1..2), 2);
+    // The restart makes the guest offer a payment again.
+    simulation.stop(GUEST);
+    simulation.start(GUEST);
+    assert_eq!(submit_paid_edits(&mut simulation, 2..4), 2);
+}
+
+#[test]
+fn restore_does_not_return_a_used_prepayment() {
+    let mut simulation = pay_for_unneeded_endorsement();
+    let snapshot = simulation.take_snapshot(1);
+    assert_eq!(submit_paid_edits(&mut simulation, 1..2), 2);
+    simulation.restore(1, &snapshot);
+    simulation.configure(1, |config, _| config.sync.disk_marker = Some(2));
+    simulation.start(1);
+    simulation.stop(GUEST);
+    simulation.start(GUEST);
+    assert_eq!(submit_paid_edits(&mut simulation, 2..4), 2);
+}
+
+#[test]
+fn published_edits_leave_no_payment_entry() {
+    let mut simulation = start_without_allowance(1);
+    record_upload(&mut simulation, GUEST, 1, 20 * PRICE_BYTES);
+    assert_eq!(submit_paid_edits(&mut simulation, 0..3), 3);
+    let table = bifrost_protocol::store::Table::Admission;
+    let entries = simulation
+        .get_store(1)
+        .list_metadata(table, &[], usize::MAX)
+        .unwrap();
+    assert!(!entries.iter().any(|(key, _)| key.starts_with(b"payment:")));
+}
+
 #[test]
 fn guest_turns_from_a_member_with_a_full_disk_to_a_healthy_one() {
     for full_member in [1, 2] {

@@ -294,6 +294,21 @@ fn check_reconnecting_download() {
         // Counting the restored counters again would add at least a third of the file.
         assert!((FILE_BYTES / 2..FILE_BYTES * 17 / 16).contains(&(logged_bytes as usize)));
     }
+    // The downloader logs its last bytes within this time.
+    std::thread::sleep(Duration::from_secs(8));
+    // Blocks that were in flight at the pause are sent but not kept, and get no receipt.
+    wait_until(
+        "the log of all observed uploads that the downloader kept",
+        || {
+            let status = uploader.run_json(&["qbittorrent"]);
+            let get_totals = |peer: &TestPeer| peer.get_json("/v1/transfers")["totals"].clone();
+            let uploaded_bytes = get_totals(&uploader)["uploaded_bytes"].clone();
+            uploaded_bytes == status["attributed"]["uploaded_bytes"]
+                && status["unknown_address"]["uploaded_bytes"] == 0
+                && (status["unconfirmed"]["uploaded_bytes"] == 0
+                    || uploaded_bytes == get_totals(&downloader)["downloaded_bytes"])
+        },
+    );
     wait_until("a credit of half the logged bytes", || {
         let totals = &downloader.get_json("/v1/transfers")["totals"];
         get_credit() == totals["downloaded_bytes"].as_u64().unwrap() / 2
