@@ -2,14 +2,15 @@
 
 **Found by:** The models that developed the project, which listed it as a limit. A model that tested floods reproduced it on real processes.
 
-**Symptom:** Peers that missed an edit and start before all its holders become ready with the earlier version. None shows less than it had
-shown.
+**Symptom:** Peers that missed an edit and started 25 s before all its holders became ready with the earlier version.
 
-**Cause:** Nothing that they store or receive mentions the edit.
+**Cause:** Without a ready neighbor, a peer pulled from whoever was there, although its roles showed that enough members to save an edit were absent.
 
-**Fix:** None is possible. Take two histories in which the other members went on running and then stopped: in one they saved an edit, and in
-the other they did not and never return. The restarted peers see the same in both. In the second they must answer within 10 minutes, so they
-answer in the first too. A wait only moves the moment. Likewise the wait for a distant ready peer in a mass return needs its limit, because
-nothing proves that route.
+**Fix:** Partly fixed. Syncing peers exchange which members' winners they have, and wait while 4 or more are missing. A restart without
+that many members now takes 5 minutes, or one `assume-current`. Guests that reach no member wait 45 s.
 
-**Test:** Expected to fail: `peers_that_restart_before_the_holders_of_an_edit_show_no_outdated_version`.
+The wait needs that limit. In one history the absent members saved an edit, and in another they did not and never return. The restarted peers
+see the same in both, and in the second they must answer within 10 minutes. An edit with guests among its holders can also be on 3 absent
+members alone, and a peer that stayed ready while it was cut off ends the wait.
+
+**Test:** `restarted_peers_wait_for_the_holders_of_an_edit`. Expected to fail: `peers_that_restart_before_the_holders_of_an_edit_show_no_outdated_version`.

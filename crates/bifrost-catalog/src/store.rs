@@ -33,7 +33,7 @@ pub enum Write {
     /// winner to the history. The caller has checked the version order. Writing the current version
     /// again replaces the stored bytes, which changes the endorsement or repairs corruption.
     Winner { edit: VerifiedEdit, unix_ms: u64 },
-    /// Moves the winner of `key` to the history, and leaves the video with only a `generation`.
+    /// Moves any winner of `key` to the history, and leaves the video with only a `generation`.
     Absence {
         key: VideoKey,
         generation: u64,
@@ -161,6 +161,30 @@ pub struct Fingerprint {
     pub count: u64,
 }
 
+/// The videos in a key range that have a generation and no winner.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbsencePage {
+    /// In key order.
+    pub generations: Vec<(VideoKey, u64)>,
+    /// The first key that this page does not cover, if there is one.
+    pub next_key: Option<VideoKey>,
+}
+
+impl AbsencePage {
+    /// Returns the first `limit` of `generations`, which are in key order and end before `next_key`.
+    pub fn new(
+        generations: impl IntoIterator<Item = (VideoKey, u64)>,
+        next_key: Option<VideoKey>,
+        limit: usize,
+    ) -> Self {
+        let mut entries = generations.into_iter();
+        Self {
+            generations: entries.by_ref().take(limit).collect(),
+            next_key: entries.next().map(|(key, _)| key).or(next_key),
+        }
+    }
+}
+
 /// A key and its value.
 pub type MetadataEntry = (Vec<u8>, Vec<u8>);
 
@@ -274,6 +298,9 @@ pub trait StoreReader: Send + Sync {
         keys: RangeInclusive<VideoKey>,
         limit: usize,
     ) -> Result<Vec<WinnerSummary>, StoreError>;
+
+    /// Lists up to `limit` absences from `first_key` on. A page can be empty without being the last.
+    fn list_absences(&self, first_key: VideoKey, limit: usize) -> Result<AbsencePage, StoreError>;
 
     /// Lists the first `limit` current winners with a position above `after_position`, in order.
     fn list_changes(&self, after_position: u64, limit: usize) -> Result<Vec<Change>, StoreError>;

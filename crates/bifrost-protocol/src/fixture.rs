@@ -246,6 +246,14 @@ impl StoreReader for WriteLog {
             .unwrap_or_default())
     }
 
+    fn list_absences(
+        &self,
+        _: VideoKey,
+        _: usize,
+    ) -> Result<crate::store::AbsencePage, StoreError> {
+        Ok(Default::default())
+    }
+
     fn get_version(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
         let mut edits = self.list_edits().into_iter().map(|(edit, _)| edit);
         Ok(edits.find(|edit| edit.version_id() == *id))

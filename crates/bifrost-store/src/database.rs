@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use bifrost_catalog::store::{Change, MetadataEntry, StoreError, Table, WinnerSummary};
+use bifrost_catalog::store::{
+    AbsencePage, Change, MetadataEntry, StoreError, Table, WinnerSummary,
+};
 use bifrost_record::{CommunityId, EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Mutex, RwLock};
 
@@ -173,6 +175,25 @@ impl Database {
             .filter_map(Result::transpose)
             .take(limit)
             .collect()
+    }
+
+    /// Lists the absences among a bounded number of index entries from `first_key` on.
+    pub fn scan_absences(&self, first_key: VideoKey) -> Result<AbsencePage, StoreError> {
+        const MAX_SCANNED_COUNT: usize = 32_768;
+        let (index, mut page) = (self.get_index(), AbsencePage::default());
+        let keys = Key::Winner(first_key)..=Key::Winner(VideoKey(u128::MAX));
+        for (scanned_count, entry) in index.scan_entries::<WinnerEntry>(keys).enumerate() {
+            let (key, entry) = entry?;
+            let key = VideoKey(u128::from_be_bytes(get_key_suffix(&key)));
+            if scanned_count == MAX_SCANNED_COUNT {
+                page.next_key = Some(key);
+                break;
+            } else if entry.get_short_id().is_none() {
+                page.generations
+                    .push((key, entry.version.to_version().generation));
+            }
+        }
+        Ok(page)
     }
 
     /// Includes absences; see [`is_absence`].

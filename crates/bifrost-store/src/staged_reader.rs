@@ -8,8 +8,9 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::thread;
 
 use bifrost_catalog::store::{
-    CatalogChecksum, Change, Fingerprint, MetadataEntry, Principal, StoreError, StoreReader, Table,
-    VersionKind, VersionSummary, WinnerSummary, WinnerVersion, Write, list_dated_principals,
+    AbsencePage, CatalogChecksum, Change, Fingerprint, MetadataEntry, Principal, StoreError,
+    StoreReader, Table, VersionKind, VersionSummary, WinnerSummary, WinnerVersion, Write,
+    list_dated_principals,
 };
 use bifrost_record::{EditId, IdPrefix128, VerifiedEdit, VideoKey};
 
@@ -266,6 +267,25 @@ impl StoreReader for Shared {
             .chain(staged)
             .collect();
         Ok(merged.into_values().flatten().take(limit).collect())
+    }
+
+    fn list_absences(&self, first_key: VideoKey, limit: usize) -> Result<AbsencePage, StoreError> {
+        let get_generation = |winner: &StagedWinner| match winner {
+            StagedWinner::Absence { generation } => Some(*generation),
+            StagedWinner::Edit(_) => None,
+        };
+        let mut staged: Vec<_> = (self.state.lock().winners.range(first_key..))
+            .map(|(key, (_, winner))| (*key, get_generation(winner)))
+            .collect();
+        let page = self.database.scan_absences(first_key)?;
+        staged.retain(|(key, _)| page.next_key.is_none_or(|next_key| *key < next_key));
+        let merged: BTreeMap<_, _> = (page.generations.into_iter())
+            .map(|(key, generation)| (key, Some(generation)))
+            .chain(staged)
+            .collect();
+        let generations =
+            (merged.into_iter()).filter_map(|(key, generation)| Some((key, generation?)));
+        Ok(AbsencePage::new(generations, page.next_key, limit))
     }
 
     fn list_changes(&self, after_position: u64, limit: usize) -> Result<Vec<Change>, StoreError> {

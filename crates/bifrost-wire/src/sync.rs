@@ -63,7 +63,26 @@ pub enum SyncMessage {
     Greeting(Greeting),
     /// Two processes with the receiver's key have linked to the sender in turn.
     DuplicateIdentity,
+    /// The sender's latest stamp, which the receiver stores.
+    Stamp(StoreStamp),
+    /// The stamp that the sender has stored for the receiver; sent on each new link.
+    StoredStamp(StoreStamp),
+    /// Between syncing peers: the 32-bit key prefixes of the members whose winners the sender has
+    /// pulled, directly or through other peers.
+    ReachedMembers(Vec<[u8; 4]>),
 }
+
+/// Proves to its issuer that `sequence` was once durable in the issuer's store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStamp {
+    pub sequence: u64,
+    pub tag: [u8; 8],
+}
+
+/// Limit on the entries of one [`SyncMessage::ReachedMembers`].
+pub const MAX_REACHED_MEMBER_COUNT: usize = 1024;
+/// Limit on the entries of one response to [`Request::Absences`].
+pub const MAX_ABSENCES_PER_PAGE: usize = 2048;
 
 /// A question about the neighbor's catalog.
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,6 +126,8 @@ pub enum Request {
     },
     /// Like `Version`, for a requester whose corrupt store has only the first half of the id.
     VersionByPrefix(bifrost_record::IdPrefix128),
+    /// Answered by [`bifrost_catalog::store::AbsencePage`].
+    Absences { first_key: VideoKey },
 }
 
 /// Where a listing of changes begins, in the order in which the server received its winners.
@@ -245,7 +266,7 @@ impl Request {
             Self::Changes {
                 deferred_invites, ..
             } => deferred_invites.len() <= MAX_DEFERRED_INVITE_COUNT,
-            Self::Version(_) | Self::VersionByPrefix(_) => true,
+            Self::Version(_) | Self::VersionByPrefix(_) | Self::Absences { .. } => true,
         }
     }
 
@@ -261,6 +282,7 @@ impl Request {
             Self::Changes { .. } => "changes",
             Self::Remaining(_) => "remaining",
             Self::Voucher { .. } => "voucher",
+            Self::Absences { .. } => "absences",
         }
     }
 }

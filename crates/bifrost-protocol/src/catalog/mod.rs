@@ -145,11 +145,7 @@ impl Context {
             }
             Replacement::Absence(video) => {
                 let generation = previous.generation + 1;
-                self.catalog.stage_write(Write::Absence {
-                    key: video.compute_key(),
-                    generation,
-                    unix_ms: self.unix_ms,
-                });
+                self.stage_absence(video.compute_key(), generation);
                 self.metrics.add("winners", "removed", 1);
                 self.push_event(PeerEvent::WinnerRemoved(video));
                 self.run_when_durable(move |peer| {
@@ -159,6 +155,15 @@ impl Context {
                 });
             }
         }
+    }
+
+    /// Leaves the video `key` without a winner. The caller has checked that `generation` is higher.
+    pub(crate) fn stage_absence(&mut self, key: VideoKey, generation: u64) {
+        self.catalog.stage_write(Write::Absence {
+            key,
+            generation,
+            unix_ms: self.unix_ms,
+        });
     }
 
     /// Returns the generation that `edit` signs, or 0 if that exceeds the epoch.

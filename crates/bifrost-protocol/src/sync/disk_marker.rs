@@ -83,6 +83,7 @@ impl Synchronizer {
             return;
         };
         let value = context.reader.get_metadata(Table::Sync, MARKER_KEY);
+        self.has_run_on_store = value != Ok(None);
         if value.is_err() {
             context.status.disk = DiskState::Replaced;
             return;
@@ -110,8 +111,18 @@ impl Synchronizer {
         }
     }
 
+    /// Records a restore that the marker did not reveal.
+    pub(super) fn mark_disk_replaced(&mut self, context: &mut Context) {
+        if let Some(marker) = context.config.sync.disk_marker {
+            context.status.disk = DiskState::Replaced;
+            self.write_disk_marker(context, marker ^ 1);
+            context.push_event(PeerEvent::OutboxDamaged);
+        }
+    }
+
     /// Records that the peer became ready on this disk.
     pub(super) fn confirm_disk_marker(&mut self, context: &mut Context) {
+        self.has_run_on_store = context.config.sync.disk_marker.is_some();
         if let Some(marker) = context.config.sync.disk_marker
             && std::mem::take(&mut context.status.disk) != DiskState::Intact
         {

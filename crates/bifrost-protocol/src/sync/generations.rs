@@ -26,7 +26,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Limit on the time for which guests' claims prolong the first `syncing` state of a process.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time without any voucher after which a guest assumes that no member is online.
-const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
+pub(super) const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The claims that await a voucher.
 #[derive(Default)]
@@ -331,7 +331,7 @@ impl Synchronizer {
     }
 
     /// Takes a generation for which a member vouches.
-    fn raise_generation(&mut self, context: &mut Context, claim: GenerationClaim) {
+    pub(super) fn raise_generation(&mut self, context: &mut Context, claim: GenerationClaim) {
         if self.lacks_generation(context, claim)
             && let Ok(Some(winner)) = context.reader.get_winner(claim.key)
         {

@@ -107,7 +107,7 @@ impl Synchronizer {
         }
     }
 
-    /// Of any greeting but the first on a link, only the clock counts.
+    /// Of any greeting but the first on a link, only the clock and a replaced disk count.
     pub(super) fn handle_greeting(
         &mut self,
         context: &mut Context,
@@ -117,14 +117,18 @@ impl Synchronizer {
         let Some(state) = self.links.get_mut(&link) else {
             return;
         };
+        let is_replaced = greeting.disk == DiskState::Replaced;
+        if let Some(state) = context.links.get_mut(&link) {
+            state.has_replaced_disk |= is_replaced;
+        }
         if let Some((first, received_at)) = &mut state.greeting {
+            if is_replaced {
+                first.disk = greeting.disk;
+            }
             (first.unix_ms, *received_at) = (greeting.unix_ms, context.now);
             return;
         }
         state.greeting = Some((greeting, context.now));
-        if let Some(state) = context.links.get_mut(&link) {
-            state.has_replaced_disk = greeting.disk == DiskState::Replaced;
-        }
         if (self.greetings).record_process(state.peer, greeting.process_id) {
             context.send(link, Channel::Control, SyncMessage::DuplicateIdentity);
         }

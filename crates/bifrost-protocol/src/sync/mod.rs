@@ -4,12 +4,14 @@
 //! on each new link, when a neighbor becomes ready or advertises winners that it did not push, and
 //! periodically with each neighbor in turn. `docs/internals/catch-up.md` describes the protocol.
 
+mod absences;
 mod advertisement;
 mod archive;
 mod archive_deposit;
 mod backfill;
 mod backfill_retries;
 mod changes;
+mod cold_start;
 mod disk_marker;
 mod downloader;
 mod edit_page;
@@ -35,6 +37,7 @@ mod schedule;
 mod serve;
 mod slow_link;
 mod source_distance;
+mod store_stamps;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -82,6 +85,10 @@ pub(crate) struct Synchronizer {
     timeouts: slow_link::TimeoutHistory,
     readiness: readiness::Readiness,
     distant_source_wait: source_distance::DistantSourceWait,
+    cold_start: cold_start::ColdStart,
+    /// Whether the store had a disk marker at the start, or the peer has been ready on it since.
+    has_run_on_store: bool,
+    stamps: store_stamps::OwnStamps,
     greetings: greeting::GreetingState,
     /// When a peer whose disk is not intact first had enough partners.
     extended_sync_started_at: Option<Instant>,
@@ -121,6 +128,9 @@ struct SyncLink {
     /// The neighbor's report, plus what it has since served this peer.
     load: Load,
     distances: source_distance::LinkDistances,
+    members: cold_start::MemberLists,
+    stamps: store_stamps::NeighborStamps,
+    absences: absences::AbsenceListing,
     next_request_id: u32,
     /// Since when the oldest request has been the oldest.
     waiting_since: Instant,
@@ -136,6 +146,7 @@ impl Component for Synchronizer {
         self.greetings.process_id = (context.now.0 ^ context.unix_ms) as u32;
         self.load_checkpoint(context);
         self.check_disk_marker(context);
+        self.load_store_sequence(context);
         self.readiness.resume_search(context.now);
         self.update_readiness(context);
         Ok(())
@@ -159,6 +170,11 @@ impl Component for Synchronizer {
             }
             SyncMessage::Greeting(greeting) => self.handle_greeting(context, link, greeting),
             SyncMessage::DuplicateIdentity => self.handle_duplicate_report(context, link),
+            SyncMessage::Stamp(stamp) => self.handle_stamp(context, link, stamp),
+            SyncMessage::StoredStamp(stamp) => self.check_stored_stamp(context, stamp),
+            SyncMessage::ReachedMembers(members) => {
+                self.handle_reached_members(context, link, members)
+            }
             SyncMessage::Receipt { token } => self.handle_receipt(context, link, token),
             SyncMessage::Load(load) => {
                 if let Some(state) = self.links.get_mut(&link) {
@@ -236,12 +252,16 @@ impl Synchronizer {
             schedule: schedule::LinkSchedule::new(backoff.unwrap_or_default()),
             load: Load::default(),
             distances: source_distance::LinkDistances::default(),
+            members: Default::default(),
+            stamps: Default::default(),
+            absences: Default::default(),
             next_request_id: 0,
             waiting_since: context.now,
             requests: VecDeque::new(),
         };
         self.links.insert(link, state);
         self.send_greeting(context, link);
+        self.send_stamps(context, link, peer);
         if context.is_ready() {
             let load = self.measure_load(context);
             context.send(link, Channel::Control, SyncMessage::Load(load));
@@ -264,9 +284,12 @@ impl Synchronizer {
     fn remove_sync_link(&mut self, context: &mut Context, link: LinkId) {
         self.drop_queued_requests(link);
         self.claims.remove_link(link);
-        let Some(state) = self.links.remove(&link) else {
+        let Some(mut state) = self.links.remove(&link) else {
             return;
         };
+        if context.is_trusted(&state.peer) {
+            state.write_stamp(context);
+        }
         let was_needed = state.schedule.is_pull_due || self.is_pulling_from(link);
         if was_needed && state.was_ready && context.is_trusted(&state.peer) {
             self.readiness.resume_search(context.now);

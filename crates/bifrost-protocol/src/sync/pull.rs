@@ -34,7 +34,7 @@ const MAX_UNPRODUCTIVE_BYTES: usize = 64 << 20;
 /// A pull that has wasted more than this earns no extension of its lease.
 const MAX_LEASED_UNPRODUCTIVE_BYTES: usize = 1 << 20;
 /// The wait before writing again to a store that has too many staged writes.
-const STORE_RETRY_DELAY: Duration = Duration::from_millis(5);
+pub(super) const STORE_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// Distinguishes a pull from earlier ones on the same link, whose jobs may still be running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +98,7 @@ pub(super) struct Pull {
     pub received_bytes: usize,
     /// The mean size of the edits in the last response to a request for single versions.
     pub bytes_per_edit: usize,
-    justified_bytes: usize,
+    pub justified_bytes: usize,
     pub refused_bytes: usize,
     /// The winners that all pulls had fetched when this one last had ranges and was refused the lease.
     fetched_count_at_refusal: Option<u64>,
@@ -144,6 +144,9 @@ impl Synchronizer {
         scope: Scope,
         provisional: Option<Provisional>,
     ) {
+        if let Some(state) = self.links.get_mut(&link) {
+            state.members.record_pull_start();
+        }
         self.pull_count += 1;
         let id = PullId {
             link,
@@ -245,6 +248,10 @@ impl Synchronizer {
             download.sources.end_round();
             self.release_lease(context, id);
             true
+        } else if let Some(first_key) = self.find_next_absence_key(context, id.link) {
+            self.release_lease(context, id);
+            self.request_absences(context, id, first_key);
+            false
         } else {
             self.end_pull(context, id, Ok(()));
             false

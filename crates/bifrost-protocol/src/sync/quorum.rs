@@ -22,6 +22,10 @@ pub enum SyncingCause {
         "its store is empty or a copy, and too few members with current data are reachable; if no other peer has newer data, run `bifrost assume-current`"
     )]
     ReplacedDisk,
+    #[error(
+        "no reachable peer is ready, and it waits up to 5 minutes for absent members; if none of them has newer data, run `bifrost assume-current`"
+    )]
+    AbsentMembers,
     #[error("no other peer is reachable")]
     NoNeighbor,
     #[error("it is fetching changes from its neighbors")]
@@ -42,14 +46,16 @@ fn is_quorum(
             other_members.is_empty() || partners.iter().any(|partner| partner.was_ready)
         }
         DiskState::Replaced => {
-            // The only member has nobody to ask but guests.
             let current_count = (partners.iter())
                 .filter(|partner| partner.was_ready || partner.had_intact_disk)
-                .filter(|partner| is_trusted(&partner.peer) || other_members.is_empty())
+                .filter(|partner| is_trusted(&partner.peer))
                 .count();
             let is_partner = |peer: &PeerId| partners.iter().any(|partner| partner.peer == *peer);
+            // Guests that know of no other member may be outdated, or withhold the grants.
             current_count >= REQUIRED_PARTNER_COUNT
-                || current_count > 0 && other_members.iter().all(is_partner)
+                || current_count > 0
+                    && !other_members.is_empty()
+                    && other_members.iter().all(is_partner)
         }
     }
 }
@@ -62,6 +68,7 @@ impl Synchronizer {
         (!context.is_ready()).then(|| match self.count_responsive_neighbors(context) {
             _ if lacks_partners => SyncingCause::ReplacedDisk,
             0 => SyncingCause::NoNeighbor,
+            _ if self.cold_start.is_waiting => SyncingCause::AbsentMembers,
             _ => SyncingCause::Reconciling,
         })
     }
@@ -135,6 +142,6 @@ mod tests {
         assert!(!is_quorum_after_disk_loss(2, &[(0, true), (9, true)]));
         assert!(!is_quorum_after_disk_loss(1, &[(0, false)]));
         assert!(!is_quorum_after_disk_loss(0, &[]));
-        assert!(is_quorum_after_disk_loss(0, &[(9, true)]));
+        assert!(!is_quorum_after_disk_loss(0, &[(9, true)]));
     }
 }

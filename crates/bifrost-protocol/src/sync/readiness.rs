@@ -3,7 +3,8 @@
 //! A peer cannot tell an intact disk from a restored backup, so after every start it completes a
 //! pull from three ready, trusted neighbors. Other neighbors count only after a grace period in
 //! which such neighbors could have been found, and only if no neighbor has a route to one
-//! (`source_distance`). After a known disk loss, no timeout replaces the partners of `quorum`.
+//! (`source_distance`). Without any ready partner, the peer also waits for absent members (`cold_start`).
+//! After a known disk loss, no timeout replaces the partners of `quorum`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -130,6 +131,12 @@ impl Synchronizer {
         }
         context.status.is_ready = false;
         context.emit(crate::Event::Syncing);
+        self.restart_syncing(context);
+    }
+
+    /// Discards all progress towards the `ready` state.
+    pub(super) fn restart_syncing(&mut self, context: &mut Context) {
+        self.cold_start = Default::default();
         self.readiness = Readiness {
             woken_at: context.now,
             searching_since: context.now,
@@ -139,6 +146,7 @@ impl Synchronizer {
         for state in self.links.values_mut() {
             state.schedule = LinkSchedule::new(context.now);
             state.distances = Default::default();
+            state.members = Default::default();
         }
         self.cancel_video_fetches(context);
         context.send_status_to_all();
@@ -204,6 +212,9 @@ impl Synchronizer {
             let entry = readiness.partners.entry(state.peer).or_insert(partner);
             entry.was_ready |= was_ready;
             entry.had_intact_disk |= had_intact_disk;
+            if !was_ready {
+                self.record_reached_members(context, link);
+            }
         }
     }
 
@@ -237,16 +248,21 @@ impl Synchronizer {
         self.update_source_distance(context, elapsed.min(MAX_POLL_GAP));
         self.update_grace_period(context, elapsed > MAX_POLL_GAP);
         self.update_observation_period(context);
+        self.update_cold_start(context);
         context.status.is_first_pull_pending = !self.readiness.has_partner()
             || self.distant_source_wait.is_active
             || self.is_awaiting_ready_partner();
         context.status.lacks_partners = self.readiness.has_partner()
-            && self.get_syncing_cause(context) == Some(SyncingCause::ReplacedDisk);
+            && matches!(
+                self.get_syncing_cause(context),
+                Some(SyncingCause::ReplacedDisk | SyncingCause::AbsentMembers)
+            );
         // A peer that knows no other has fetched nothing, so not even a full disk delays it.
         if !context.has_known_peers() && context.status.disk != DiskState::Replaced {
             self.enter_ready_state(context);
         } else if self.has_reconciled_enough(context)
             && self.has_quorum(context, &self.readiness.list_partners())
+            && !self.cold_start.is_waiting
             && !self.is_extended_sync_running(context)
             && (!self.is_awaiting_voucher(context) || self.has_ready_member_partner(context))
         {
@@ -281,6 +297,7 @@ impl Synchronizer {
         if partners.values().any(|partner| partner.was_ready) {
             self.set_checkpoint(context, context.now);
         }
+        self.issue_stamp(context);
         self.confirm_disk_marker(context);
         self.start_backfill(context);
         self.deposits.schedule_round(context);

@@ -13,9 +13,9 @@ use super::history_page::compute_versions_response;
 use super::remaining::compute_remaining_response;
 use crate::message::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
 use crate::message::sync::{
-    ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_CHANGES_PER_PAGE,
-    MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
-    ReferenceLists, Request, Served,
+    ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_ABSENCES_PER_PAGE,
+    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES,
+    RangePage, ReferenceLists, Request, Served,
 };
 use crate::store::{StoreError, StoreReader};
 
@@ -60,6 +60,11 @@ impl Responder {
             )?,
             Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
             Request::VersionByPrefix(prefix) => encode(&self.reader.find_edit(*prefix).as_deref()),
+            Request::Absences { first_key } => encode(
+                &self
+                    .reader
+                    .list_absences(*first_key, MAX_ABSENCES_PER_PAGE)?,
+            ),
             Request::Remaining(request) => {
                 compute_remaining_response(request, &*self.reader, &self.roles)?
             }

@@ -424,6 +424,7 @@ impl Synchronizer {
     pub(super) fn run_anti_entropy(&mut self, context: &mut Context) {
         self.set_anti_entropy_timer(context);
         self.measure_load(context);
+        self.refresh_stamps(context);
         context.detect_missed_floods();
         let candidates = self.links.iter().filter(|(link, state)| {
             !state.schedule.is_pull_due

@@ -103,14 +103,15 @@ impl Synchronizer {
     }
 
     /// Returns whether the local winner is now at least `winner`. It is not if the roles that make
-    /// `winner` valid, or a voucher for its generation, have yet to arrive.
+    /// `winner` valid, or a voucher for its generation, have yet to arrive. An answer without a
+    /// winner lacks the generation, so it does not count after a disk loss.
     fn store_fetched_winner(
         &mut self,
         context: &mut Context,
         link: LinkId,
         winner: Option<VerifiedEdit>,
     ) -> bool {
-        winner.is_none_or(|winner| {
+        winner.map_or(!context.may_lack_absences(), |winner| {
             let version = context.reader.get_winner_version(winner.key());
             if !context.catalog.is_accepting_writes()
                 && version == Ok(WinnerVersion::from_edit(&winner))

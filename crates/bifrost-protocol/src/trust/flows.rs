@@ -214,8 +214,10 @@ impl Context {
             Flow::Endorsements(invite) if is_beyond_allowance => invite,
             Flow::Endorsements(_) | Flow::Key(_) => return None,
         };
-        // The other keys of a member's own invite may be its only relays.
-        (!self.is_own_invite(Some(invite)) && !self.is_community_invite(&invite)).then_some(invite)
+        // The other keys of a member's own invite may be its only relays. All peers serve a moderator.
+        let is_exempt =
+            self.is_own_invite(Some(invite)) && !self.roles.is_moderator(&self.peer_id());
+        (!is_exempt && !self.is_community_invite(&invite)).then_some(invite)
     }
 
     /// Returns the bytes per second above which `flow` is throttled.

@@ -256,7 +256,7 @@ impl Scenario {
             let is_member =
                 |other: &usize| ledger.disks[index].oracle.is_member(ledger.keys[*other]);
             let member_count = others.clone().filter(is_member).count();
-            let ready_count = (others.filter(|other| member_count == 0 || is_member(other)))
+            let ready_count = (others.filter(is_member))
                 .filter(|other| simulation.is_ready(*other))
                 .count();
             let required_count = match member_count {

@@ -2,31 +2,7 @@
 
 use std::time::Duration;
 
-use bifrost_record::Role;
 use bifrost_sim::{Simulation, SimulationConfig};
-
-#[test]
-#[should_panic(expected = "known issue: an owner that lost its disk trusts a stale guest")]
-fn owner_that_lost_its_disk_waits_for_members_that_a_stale_guest_does_not_know() {
-    let mut config = SimulationConfig::with_roles(1, 1, 0, 2);
-    config.peer_config.sync.disk_marker = Some(1);
-    let mut simulation = Simulation::new(config.with_catalog(1));
-    simulation.wait_until_ready();
-    simulation.run_for(Duration::from_secs(10));
-    simulation.stop(1);
-    let key = simulation.get_peer_id(2);
-    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
-    simulation.run_for(Duration::from_secs(10));
-    simulation.stop(2);
-    simulation.wipe(0);
-    simulation.start(0);
-    simulation.start(1);
-    simulation.run_for(Duration::from_secs(120));
-    assert!(
-        !simulation.is_ready(0),
-        "known issue: an owner that lost its disk trusts a stale guest"
-    );
-}
 
 #[test]
 #[should_panic(expected = "known issue: a peer that restarts on a full disk stays syncing")]

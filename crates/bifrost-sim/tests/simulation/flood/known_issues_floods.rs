@@ -75,36 +75,3 @@ fn member_that_claims_every_stripe_causes_no_gossip() {
         "known issue: a member can take every stripe; {gossip_count} edits were gossiped"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a moderator does not name its own invite")]
-fn moderator_that_joined_by_the_flooding_invite_names_it() {
-    let moderator = INVITED.end - 1;
-    let mut simulation = start_with_config(describe_small_ring());
-    let key = simulation.get_peer_id(moderator);
-    simulation
-        .call(0, |peer| {
-            peer.set_role(key, bifrost_record::Role::Moderator)
-        })
-        .unwrap();
-    simulation.configure(moderator, |config, _| {
-        config.broadcast.throttle_floods = true
-    });
-    simulation.start(moderator);
-    simulation.wait_until_ready();
-    run_flood(&mut simulation, 30);
-    assert!(
-        simulation
-            .get_peer(moderator)
-            .get_roles()
-            .is_moderator(&key)
-    );
-    assert_eq!(simulation.get_peer(1).list_flooding_invites().len(), 1);
-    assert!(
-        !simulation
-            .get_peer(moderator)
-            .list_flooding_invites()
-            .is_empty(),
-        "known issue: a moderator does not name its own invite"
-    );
-}

@@ -1,4 +1,4 @@
-//! A peer that lost its disk cannot pull the generation of a description that a rollback removed.
+//! A peer that lost its disk pulls the generation of a description that a rollback removed.
 
 use bifrost_record::Target;
 
@@ -40,23 +40,17 @@ fn is_next_version_higher(author: usize) -> bool {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a wiped peer lacks the generation of a removed description"
-)]
 fn own_description_after_a_disk_loss_has_a_higher_version_than_the_removed_one() {
     assert!(
         is_next_version_higher(WIPED_MEMBER),
-        "known issue: a wiped peer lacks the generation of a removed description"
+        "a wiped peer lacks the generation of a removed description"
     );
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a wiped peer lacks the generation of a removed description"
-)]
 fn description_by_an_author_that_missed_the_rollback_has_a_higher_version_than_the_removed_one() {
     assert!(
         is_next_version_higher(ABSENT_MEMBER),
-        "known issue: a wiped peer lacks the generation of a removed description"
+        "a wiped peer lacks the generation of a removed description"
     );
 }

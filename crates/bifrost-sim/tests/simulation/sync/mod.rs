@@ -3,11 +3,13 @@
 mod anti_entropy;
 mod catch_up;
 mod collision;
+mod community_restart;
 mod deltas;
 mod host_changes;
 mod known_issues_readiness;
 mod readiness;
 mod recovery;
+mod restore_detection;
 mod rootless_stripes;
 mod silent_neighbors;
 mod slow_uplink;

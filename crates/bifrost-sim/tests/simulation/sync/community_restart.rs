@@ -1,0 +1,54 @@
+//! No peer is ready, and the holders of a saved edit may start late.
+
+use super::*;
+
+/// Returns the community after all peers have stopped, and the edits that only `holders` have.
+fn stop_community(peer_count: usize, holders: Range<usize>) -> (Simulation, Vec<VerifiedEdit>) {
+    let mut config = SimulationConfig::with_members(1, peer_count).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    for peer in &mut config.peers[peer_count.min(20)..] {
+        peer.inbound = false;
+    }
+    let mut simulation = start_community(config);
+    for index in (0..peer_count).filter(|index| !holders.contains(index)) {
+        simulation.stop(index);
+    }
+    let edits = edit_on_active_peers(&simulation, 0..1);
+    holders.for_each(|index| simulation.stop(index));
+    (simulation, edits)
+}
+
+#[test]
+fn restarted_peers_wait_for_the_holders_of_an_edit() {
+    for (peer_count, holders) in [(8, 0..4), (60, 56..60)] {
+        let (mut simulation, edits) = stop_community(peer_count, holders.clone());
+        for index in (0..peer_count).filter(|index| !holders.contains(index)) {
+            simulation.start(index);
+        }
+        simulation.run_for(seconds(240));
+        assert!((simulation.list_active_peers()).all(|index| !simulation.is_ready(index)));
+        simulation.start(holders.end - 1);
+        simulation.wait_until(seconds(50), "readiness", |simulation| {
+            let ready_peers = (simulation.list_active_peers())
+                .filter(|index| simulation.is_ready(*index))
+                .inspect(|index| assert!(simulation.is_showing(*index, &edits[0])));
+            ready_peers.count() == peer_count - 3
+        });
+    }
+}
+
+#[test]
+fn wait_for_members_that_never_return_ends_after_five_minutes() {
+    let (mut simulation, _) = stop_community(8, 0..4);
+    (4..8).for_each(|index| simulation.start(index));
+    assert_current_when_ready(&mut simulation, 4, seconds(330), &[]);
+}
+
+#[test]
+fn one_override_ends_the_wait_of_all_peers() {
+    let (mut simulation, _) = stop_community(8, 0..4);
+    (4..8).for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(30));
+    simulation.call(5, |peer| peer.assume_current());
+    assert_current_when_ready(&mut simulation, 4, seconds(30), &[]);
+}

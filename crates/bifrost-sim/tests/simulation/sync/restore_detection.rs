@@ -1,0 +1,92 @@
+//! What a peer with a lost or restored disk learns from outdated neighbors.
+
+use bifrost_protocol::sync::{DiskState, SyncingCause};
+use bifrost_record::Role;
+
+use super::*;
+
+fn start_members() -> Simulation {
+    let mut config = SimulationConfig::with_members(2, 5).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    start_community(config)
+}
+
+#[test]
+fn outdated_neighbor_reveals_a_restored_block_device() {
+    for is_restarted_after_snapshot in [false, true] {
+        let mut simulation = start_members();
+        let snapshot = simulation.take_snapshot(3);
+        if is_restarted_after_snapshot {
+            simulation.stop(3);
+            simulation.start(3);
+        } else {
+            edit_on_active_peers(&simulation, 0..1);
+        }
+        simulation.run_for(seconds(65));
+        simulation.kill(4);
+        let edits = edit_on_active_peers(&simulation, 0..1);
+        simulation.restore(3, &snapshot);
+        simulation.partition(&[vec![0, 1, 2], vec![3, 4]]);
+        (3..5).for_each(|index| simulation.start(index));
+        simulation.run_for(seconds(60));
+        // The detection must outlast a restart.
+        simulation.kill(3);
+        simulation.start(3);
+        assert_eq!(
+            simulation.get_peer(3).get_sync_progress().disk,
+            DiskState::Replaced
+        );
+        simulation.run_for(seconds(600));
+        assert_eq!(
+            simulation.get_peer(3).get_syncing_cause(),
+            Some(SyncingCause::ReplacedDisk)
+        );
+        simulation.heal();
+        assert_current_when_ready(&mut simulation, 3, seconds(120), &edits);
+    }
+}
+
+#[test]
+fn crash_or_completed_recovery_is_not_taken_for_a_restore() {
+    let mut simulation = start_members();
+    let snapshot = simulation.take_snapshot(3);
+    for delay_ms in (0..3000).step_by(37) {
+        simulation.kill(3);
+        simulation.start(3);
+        simulation.run_for(Duration::from_millis(delay_ms));
+        assert_eq!(
+            simulation.get_peer(3).get_sync_progress().disk,
+            DiskState::Intact
+        );
+    }
+    simulation.stop(4);
+    simulation.restore(3, &snapshot);
+    simulation.start(3);
+    simulation.run_for(seconds(60));
+    simulation.kill(3);
+    simulation.partition(&[vec![0, 1, 2], vec![3, 4]]);
+    (3..5).for_each(|index| simulation.start(index));
+    assert_current_when_ready(&mut simulation, 3, seconds(60), &[]);
+}
+
+#[test]
+fn owner_that_lost_its_disk_waits_for_members_that_a_stale_guest_does_not_know() {
+    let mut config = SimulationConfig::with_roles(1, 1, 0, 2);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = Simulation::new(config.with_catalog(1));
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(10));
+    simulation.stop(1);
+    let key = simulation.get_peer_id(2);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+    simulation.run_for(Duration::from_secs(10));
+    simulation.stop(2);
+    simulation.wipe(0);
+    simulation.start(0);
+    simulation.start(1);
+    simulation.run_for(Duration::from_secs(120));
+    assert!(
+        !simulation.is_ready(0),
+        "an owner that lost its disk trusts a stale guest"
+    );
+}
