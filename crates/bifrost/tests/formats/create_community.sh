@@ -48,12 +48,41 @@ run_step moderator role "$(get_key demoted)" guest
 run_step owner role "$(get_key removed)" guest
 run_edit member edit 1 --add-tag proposed
 run_edit guest edit 2 --synopsis "Proposed by a guest."
+
+# Release 0.3.0 lacks some of these commands.
+has_later_commands() { [[ $("$bifrost" --version) != *" 0.3."* ]]; }
+find_proposal() { run_command moderator review --video "$(printf %040x "$1")" | jq -r '.items[0].edit.edit_id'; }
+if has_later_commands; then
+    for number in 10 11; do
+        run_edit moderator fix $number --title "Film $number"
+        run_edit member edit $number --title "Proposal $number"
+    done
+    sleep 5
+    run_step moderator accept "$(find_proposal 10)"
+    run_step moderator reject "$(find_proposal 11)" -m wrong
+    for number in 12 13 14 15; do run_edit member edit $number --title "Film $number"; done
+    run_edit moderator delete 12
+    run_edit promoted edit 13 --title "Edited before an undone rollback"
+    rollback_id=$(run_command moderator rollback "$(get_key promoted)" --since all | jq -r .rollback_id)
+    sleep 2
+    run_step moderator rollback --undo "$rollback_id"
+    run_edit guest edit 14 --title "Paid by the allowance"
+    run_step moderator rollback allowance --since all --block
+    run_step moderator unblock allowance
+    run_step moderator block "$(get_key promoted)"
+    run_step moderator unblock "$(get_key promoted)"
+    sleep 15
+    run_edit promoted edit 15 --title "Edited after an unblock"
+    run_edit guest edit 6 --title "Edited by a guest again"
+    run_step owner invites --close "$(run_command owner role "$(get_key member)" | jq -r .invite_id)"
+fi
 sleep 15
 
 run_command owner export >"$output_directory/winners.jsonl"
 run_command owner roles | jq .roles >"$output_directory/roles.json"
 run_command moderator review | jq '[.items[].edit.edit_id]' >"$output_directory/proposals.json"
 run_command owner status | jq .catalog_digest >"$output_directory/digest.json"
+if has_later_commands; then run_command moderator log --limit 100 | jq -c . >"$output_directory/log.json"; fi
 jobs -p | xargs kill
 wait
 for peer in owner moderator member; do

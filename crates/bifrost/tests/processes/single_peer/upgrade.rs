@@ -1,4 +1,4 @@
-//! A community that release 0.3.0 stored, with `tests/formats/create_community.sh`, keeps its
+//! A community that an earlier release stored, with `tests/formats/create_community.sh`, keeps its
 //! winners, roles and proposals, and gives them to a newcomer.
 
 use std::fs;
@@ -6,10 +6,8 @@ use std::fs;
 use super::formats::{assert_contains, copy_sample_directory, get_sample_path};
 use super::*;
 
-const SAMPLE: &str = "0.3.0-community";
-
-fn read_sample_json(name: &str) -> Value {
-    serde_json::from_slice(&fs::read(get_sample_path(SAMPLE, name)).unwrap()).unwrap()
+fn read_sample_json(sample: &str, name: &str) -> Value {
+    serde_json::from_slice(&fs::read(get_sample_path(sample, name)).unwrap()).unwrap()
 }
 
 fn parse_json_lines(bytes: &[u8]) -> Value {
@@ -21,25 +19,25 @@ fn get_title(peer: &TestPeer, video_number: usize) -> Value {
     peer.get_json(&format!("/v1/videos/{video_number:040x}"))["title"].clone()
 }
 
-fn assert_state_is_unchanged(peer: &TestPeer) {
-    let expected_winners = fs::read(get_sample_path(SAMPLE, "winners.jsonl")).unwrap();
+fn assert_state_is_unchanged(sample: &str, peer: &TestPeer) {
+    let expected_winners = fs::read(get_sample_path(sample, "winners.jsonl")).unwrap();
     let winners = parse_json_lines(&peer.send("GET", "/v1/export?local=true", b"").body);
     assert_contains(&winners, &parse_json_lines(&expected_winners), "winners");
     let roles = &peer.get_json("/v1/roles?local=true")["roles"];
-    assert_contains(roles, &read_sample_json("roles.json"), "roles");
-    assert_eq!(peer.get_digest(), read_sample_json("digest.json"));
+    assert_contains(roles, &read_sample_json(sample, "roles.json"), "roles");
+    assert_eq!(peer.get_digest(), read_sample_json(sample, "digest.json"));
     let policy = peer.get_json("/v1/policy?local=true");
     assert_eq!(policy["guest_allowance"]["per_minute"], 90);
 }
 
 /// Starts the stored peer `name`. With `ticket`, it finds its neighbors there.
-fn start_stored_peer(name: &str, ticket: Option<&str>) -> TestPeer {
-    let mut peer = copy_sample_directory(SAMPLE, name);
+fn start_stored_peer(sample: &str, name: &str, ticket: Option<&str>) -> TestPeer {
+    let mut peer = copy_sample_directory(sample, name);
     if let Some(ticket) = ticket {
         fs::write(peer.get_path("data/community.ticket"), ticket).unwrap();
     }
     peer.start();
-    assert_state_is_unchanged(&peer);
+    assert_state_is_unchanged(sample, &peer);
     // A copied data directory counts as a restored backup.
     peer.send_json("POST", "/v1/assume-current", json!({}));
     peer
@@ -47,25 +45,41 @@ fn start_stored_peer(name: &str, ticket: Option<&str>) -> TestPeer {
 
 #[test]
 fn stored_community_keeps_its_state_and_a_newcomer_gets_the_same() {
-    let owner = start_stored_peer("owner", None);
+    check_stored_community("0.3.0-community");
+}
+
+#[test]
+fn community_of_release_0_4_0_keeps_its_state_and_its_decisions() {
+    check_stored_community("0.4.0-community");
+}
+
+fn check_stored_community(sample: &str) {
+    let owner = start_stored_peer(sample, "owner", None);
     let invite = owner.run_json(&["invite", "--role", "guest"]);
     let ticket = get_text(&invite["ticket"]);
     let [moderator, member] =
-        ["moderator", "member"].map(|name| start_stored_peer(name, Some(ticket)));
+        ["moderator", "member"].map(|name| start_stored_peer(sample, name, Some(ticket)));
     let mut newcomer = TestPeer::create();
     newcomer.run_json(&["join", ticket]);
     newcomer.start();
     let peers = [&owner, &moderator, &member, &newcomer];
-    let expected_digest = read_sample_json("digest.json");
+    let expected_digest = read_sample_json(sample, "digest.json");
     for peer in peers {
         wait_until("the stored digest", || {
             peer.get_digest() == expected_digest && peer.get_json("/v1/status")["state"] == "ready"
         });
     }
-    peers.into_iter().for_each(assert_state_is_unchanged);
+    peers
+        .into_iter()
+        .for_each(|peer| assert_state_is_unchanged(sample, peer));
     assert_eq!(get_title(&newcomer, 4), "Edited before a plain block");
 
-    let proposal_ids = read_sample_json("proposals.json");
+    if get_sample_path(sample, "log.json").exists() {
+        let log = moderator.run_json(&["log", "--limit", "100"]);
+        assert_contains(&log, &read_sample_json(sample, "log.json"), "log");
+    }
+
+    let proposal_ids = read_sample_json(sample, "proposals.json");
     for id in proposal_ids.as_array().unwrap() {
         moderator.run_json(&["accept", get_text(id)]);
     }
