@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
     Body, EditId, MAX_COMPARED_VERSION_COUNT, Rank, VerifiedEdit, is_change_included,
-    is_change_inherited, is_change_redundant, is_protection_missing, parse_acceptance_summary,
+    is_change_inherited, is_change_redundant, is_protection_missing,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,11 +59,12 @@ impl MergeLink {
     }
 
     /// Returns whether the merge has the change from `base` to `edit`, or its correction by the
-    /// named edit.
+    /// named edit. If `is_rejected`, the merge must itself have made that change.
     fn has_change(
         &self,
         base: &Body,
         edit: &VerifiedEdit,
+        is_rejected: bool,
         read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
     ) -> bool {
         let Some(merge) = read_edit(self.merge_id) else {
@@ -71,10 +72,11 @@ impl MergeLink {
         };
         let [parent, previous] = [edit, &merge].map(|child| read_edit(child.parent()?));
         let corrected = read_edit(self.named_id)
+            .filter(|_| !is_rejected)
             .map(|named| select_changed_fields(base, &edit.body, &named.body));
         !is_protection_missing(edit, parent.as_ref(), &merge)
             && [&edit.body].into_iter().chain(&corrected).any(|own| {
-                is_change_redundant(base, own, &merge.body)
+                !is_rejected && is_change_redundant(base, own, &merge.body)
                     || is_change_included(base, own, &merge.body)
                         && previous
                             .as_ref()
@@ -85,8 +87,7 @@ impl MergeLink {
 
 /// Returns the edit that `edit` reapplies or accepts.
 fn get_repeated_id(edit: &VerifiedEdit) -> Option<EditId> {
-    (edit.original())
-        .or_else(|| parse_acceptance_summary(&edit.body.summary).filter(|_| edit.is_fix()))
+    edit.original().or_else(|| edit.get_accepted_id())
 }
 
 /// Follows `links`, the last one first, to all losing edits that they cover, and lists them by edit.
@@ -257,16 +258,13 @@ impl Lineage {
             let base = parent
                 .as_ref()
                 .map_or_else(Body::absent, |parent| parent.body.clone());
-            let compared_count = if is_rejected(version) {
-                1
-            } else {
-                ancestors.len()
-            };
+            let is_rejected = is_rejected(version);
+            let compared_count = if is_rejected { 1 } else { ancestors.len() };
             let bodies = ancestors[..compared_count]
                 .iter()
                 .map(|ancestor| ancestor.body.clone());
-            let is_merged = !is_rejected(version)
-                && links().any(|link| link.has_change(&base, version, read_edit))
+            let is_merged = links()
+                .any(|link| link.has_change(&base, version, is_rejected, read_edit))
                 || !is_protection_missing(version, parent.as_ref(), winner)
                     && is_change_inherited(&base, &version.body, bodies);
             match (is_merged, is_below_gap) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::error::check_size;
-use crate::{BodyHash, EditId, PeerId, RecordError, encode};
+use crate::{BodyHash, EditId, PeerId, RecordError, VerifiedEdit, encode};
 
 /// Limit on the UTF-8 length of a title.
 pub const MAX_TITLE_BYTES: usize = 500;
@@ -40,10 +40,16 @@ pub fn format_acceptance_summary(change_id: EditId, author: PeerId) -> String {
     format!("{ACCEPTANCE_PREFIX}{change_id} by {author}")
 }
 
-/// Returns the `change_id` of [`format_acceptance_summary`].
-pub fn parse_acceptance_summary(summary: &str) -> Option<EditId> {
-    let (change_id, _) = summary.strip_prefix(ACCEPTANCE_PREFIX)?.split_once(' ')?;
-    change_id.parse().ok()
+impl VerifiedEdit {
+    /// Returns the edit that this fix accepts, according to its summary.
+    pub fn get_accepted_id(&self) -> Option<EditId> {
+        let (change_id, _) = self
+            .body
+            .summary
+            .strip_prefix(ACCEPTANCE_PREFIX)?
+            .split_once(' ')?;
+        change_id.parse().ok().filter(|_| self.is_fix())
+    }
 }
 
 /// Converts `text` to Unicode NFC.

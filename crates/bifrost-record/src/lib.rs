@@ -35,7 +35,7 @@ pub use batch::KeyCache;
 pub use body::{
     Body, IMPORTED_SUMMARY, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES,
     MAX_TAG_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, UPDATED_SUMMARY, fold_tag,
-    format_acceptance_summary, is_import_summary, normalize_text, parse_acceptance_summary,
+    format_acceptance_summary, is_import_summary, normalize_text,
 };
 pub use carried::{
     CarriedHeader, EditHeaders, MAX_CARRIED_HEADER_COUNT, PartKind, SignedPart,

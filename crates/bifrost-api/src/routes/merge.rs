@@ -178,7 +178,7 @@ pub(super) async fn publish_body(
     query: SaveQuery,
     readable: Readable,
 ) -> EditReply {
-    let is_moderator = (state.call(|peer| peer.get_roles().is_moderator(&peer.peer_id()))).await?;
+    let is_moderator = is_moderator(state).await?;
     let is_protected = (state.get_winner(video).await?).is_some_and(|winner| winner.is_protected());
     let request = EditRequest {
         summary: options.summary.unwrap_or_else(|| body.summary.clone()),
@@ -239,6 +239,26 @@ async fn undo_edit(
     publish_body(&state, edit.video(), merge.body, options, query, readable).await
 }
 
+/// Returns the protection that the own `edit` has as a fix, or has removed, if this peer can still set it.
+async fn fetch_own_protection(
+    state: &ApiState,
+    edit: &VerifiedEdit,
+    is_local: bool,
+) -> ApiResult<Option<bool>> {
+    if !edit.is_fix() || !is_moderator(state).await? {
+        return Ok(None);
+    }
+    let parent = match edit.parent().filter(|_| !edit.is_protected()) {
+        Some(id) => fetch_edit(state, id, is_local).await?,
+        None => None,
+    };
+    Ok((parent.iter().chain([edit]).any(VerifiedEdit::is_protected)).then(|| edit.is_protected()))
+}
+
+async fn is_moderator(state: &ApiState) -> ApiResult<bool> {
+    (state.call(|peer| peer.get_roles().is_moderator(&peer.peer_id()))).await
+}
+
 async fn resolve_conflict(
     State(state): State<ApiState>,
     Path(id): Path<EditId>,
@@ -258,6 +278,9 @@ async fn resolve_conflict(
     let winner = state.get_winner(edit.video()).await?;
     let (body, ancestor_ids) =
         (fields.resolve_edit(&state, &edit, winner.as_ref(), readable.is_local)).await?;
+    if options.protect.is_none() {
+        options.protect = fetch_own_protection(&state, &edit, readable.is_local).await?;
+    }
     options.expect_absent |= winner.is_none();
     options.parent = options.parent.or(winner.map(|winner| winner.version_id()));
     let reply = publish_body(&state, edit.video(), body, options, query, readable).await?;

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_record::{Body, EditId, Rank, VerifiedEdit};
+use bifrost_record::{Body, EditId, PeerId, Rank, VerifiedEdit};
 
 use crate::store::StoreReader;
 
-/// Limit on the ancestors that are read or fetched for one video: about 4 MB of [`Node`]s.
+/// Limit on the ancestors that are read or fetched for one video: about 5 MB of [`Node`]s.
 pub(super) const MAX_ANCESTOR_COUNT: usize = 16_384;
 /// Limit on the text of the ancestors that is fetched or compared for one video.
 pub(super) const MAX_TEXT_BYTES: usize = 1 << 20;
@@ -17,6 +17,8 @@ pub(super) struct Node {
     pub rank: Rank,
     pub parent: Option<EditId>,
     pub original: Option<EditId>,
+    pub accepted_id: Option<EditId>,
+    pub author: PeerId,
 }
 
 /// Versions that other peers supplied. They are not stored, so they never count as arrivals.
@@ -55,6 +57,8 @@ impl From<&VerifiedEdit> for Node {
             rank: *edit.rank(),
             parent: edit.parent(),
             original: edit.original(),
+            accepted_id: edit.get_accepted_id(),
+            author: edit.author(),
         }
     }
 }

@@ -13,7 +13,9 @@ use bifrost_record::{
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::rebase::{Plan, Rebase};
-use super::reverts::{MissingText, RevertFinder, TEXT_FIELDS, extract_field};
+use super::reverts::{
+    MissingText, RevertFinder, TEXT_FIELDS, extract_field, list_wrongly_reverted_fields,
+};
 use super::table::{Entry, MergeRecord, State, make_fetched_parent_write, read_examined_rank};
 use crate::errors::ConflictCause;
 use crate::message::admission::RETRY_PERIOD;
@@ -78,8 +80,6 @@ struct Transition<'a> {
     winner: &'a VerifiedEdit,
     previous: Option<&'a VerifiedEdit>,
     common_ancestor: Option<Rank>,
-    /// Whether a version since `common_ancestor` may be a reapplication, which no person has read.
-    has_reapplication: bool,
     ancestry: Ancestry<'a>,
     rebase: Rebase<'a>,
     reverts: RevertFinder<'a>,
@@ -226,16 +226,11 @@ impl Examiner<'_> {
     ) -> Transition<'a> {
         let mut ancestry = Ancestry::new(self.reader, self.fetched, winner.into());
         let common_ancestor = examined_rank.and_then(|rank| ancestry.find_common_ancestor(rank));
-        let has_reapplication = common_ancestor.is_none_or(|rank| {
-            let is_match = |node: &Node| node.original.is_some() && node.rank > rank;
-            ancestry.find_ancestor(&rank, is_match) != Descent::NotFound
-        });
         let previous = previous.filter(|edit| self.roles.check_edit(edit).is_valid_if_stored());
         Transition {
             winner,
             previous,
             common_ancestor,
-            has_reapplication,
             ancestry,
             rebase: Rebase::new(self.reader, self.roles, winner),
             reverts: RevertFinder::new(winner),
@@ -354,10 +349,11 @@ impl Examiner<'_> {
         };
         let previous = (transition.previous)
             .filter(|_| matches!(state, State::Applied { .. }) && !own.is_merge_outdated);
+        let winner = transition.winner;
         // A reapplication can reverse the part of a change that the readers have left.
         let was_changed = || {
             previous.is_some_and(|previous| match own.is_text_change() {
-                true => own.is_remainder_included(previous, transition.winner),
+                true => own.is_remainder_included(previous, winner),
                 false => !own.is_included_in(previous),
             })
         };
@@ -368,8 +364,8 @@ impl Examiner<'_> {
                 is_concurrent,
             } => {
                 // The text that the edit changed can itself descend from a lower witness.
-                let is_doubtful =
-                    is_concurrent && (transition.has_reapplication || witness < *rank);
+                let is_doubtful = is_concurrent
+                    && (witness < *rank || self.may_reapply_ancestor(own, transition));
                 (!is_doubtful || was_changed()).then_some(witness)
             }
             _ => None,
@@ -382,10 +378,17 @@ impl Examiner<'_> {
         let min_rank = (reapplications.iter().chain(&accepting_id))
             .filter_map(|id| Some(*self.reader.get_edit(id).ok()??.rank()))
             .fold(*rank, Rank::min);
+        // This peer may lack the decision, or have that of another moderator whose fix lost.
+        let is_accepting = |node: &Node| {
+            node.accepted_id == Some(rank.id)
+                && !own.is_merge_outdated
+                && own.merge_record.incomplete_count == 0
+        };
         let descent = transition.ancestry.find_ancestor(&min_rank, |node| {
             node.rank == *rank
                 || Some(node.rank) == witness
                 || reapplications.contains(&node.rank.id)
+                || is_accepting(node)
                 || accepting_id.is_some_and(|id| node.rank.id == id || node.original == Some(id))
         });
         if let Descent::Found(node) = descent {
@@ -394,6 +397,7 @@ impl Examiner<'_> {
                 false if node.rank == *rank => make_applied(node.rank),
                 false
                     if !reapplications.contains(&node.rank.id)
+                        && !is_accepting(&node)
                         && !self.has_accepted_change(own, &node, transition) =>
                 {
                     State::Conflict(ConflictCause::Unauthorized)
@@ -451,6 +455,33 @@ impl Examiner<'_> {
         } else {
             Ok(State::Conflict(ConflictCause::MissingHistory))
         }
+    }
+
+    /// Returns whether a version since the last examination may reapply a lost ancestor of `own`.
+    /// That could replace the change, although no person has seen it.
+    fn may_reapply_ancestor(&self, own: &OwnEdit, transition: &mut Transition<'_>) -> bool {
+        let (Some(rank), ancestry) = (transition.common_ancestor, &mut transition.ancestry) else {
+            return true;
+        };
+        let mut reapplications = ancestry.list_ancestors(Some(rank));
+        reapplications.retain(|node| node.original.is_some());
+        if reapplications.is_empty() {
+            return false;
+        }
+        // A shared reapplication names only the last of its author's edits.
+        let is_reapplying = |edit: &VerifiedEdit| {
+            reapplications
+                .iter()
+                .any(|node| node.author == edit.author())
+        };
+        ancestry
+            .find_common_ancestor(own.entry.rank)
+            .is_none_or(|fork_rank| {
+                (self
+                    .iter_ancestors(own)
+                    .find(|edit| *edit.rank() == fork_rank || is_reapplying(edit)))
+                .is_none_or(|edit| *edit.rank() != fork_rank)
+            })
     }
 
     /// Returns the state of `own`, whose reapplication or accepting edit `witness` is an ancestor of
@@ -538,6 +569,16 @@ impl Examiner<'_> {
             }
             let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
             let mut versions = ancestry.list_ancestors(fork_rank);
+            if let Some((base, fork)) = own
+                .get_base()
+                .zip(fork_rank.and_then(|rank| ancestry.read_body(&rank.id)))
+            {
+                let bodies = [&fork, &base, &own.edit.body, &winner.body];
+                let fields = list_wrongly_reverted_fields(bodies, ancestry, &versions, &known_ids);
+                if !fields.is_empty() {
+                    return Ok(Some(ConflictCause::Overlap(fields)));
+                }
+            }
             versions.retain(|node| {
                 node.original.is_none_or(|id| !known_ids.contains(&id))
                     && !own.get_complete_reapplications().contains(&node.rank.id)

@@ -151,7 +151,13 @@ impl OwnEdit {
 
     /// Returns whether the outcome counts the change as being in `winner`.
     pub fn is_present_in(&self, winner: &VerifiedEdit) -> bool {
+        // The winner's authors have not seen a change that a successor undid before any reapplication.
+        let was_merged =
+            self.merge_record.undoing_ids.is_empty() || !self.entry.reapplications.is_empty();
         match self.stored_entry.as_ref().map(|entry| &entry.state) {
+            Some(State::Applied { witness, .. }) if !was_merged && *witness != self.entry.rank => {
+                self.is_redundant_in(winner)
+            }
             None | Some(State::Applied { .. }) => self.is_included_in(winner),
             Some(_) => self.is_redundant_in(winner),
         }

@@ -120,9 +120,9 @@ impl<'a> Rebase<'a> {
             true => EditKind::ReappliedFix,
             false => EditKind::Ordinary,
         };
-        let is_allowance_closed = self.roles.is_blocked(Target::GuestAllowance)
-            || self.roles.get_policy().guest_allowance.per_minute == 0
-                && !self.roles.is_member(&edit.author());
+        let is_allowance_closed = !self.roles.is_member(&edit.author())
+            && (self.roles.is_blocked(Target::GuestAllowance)
+                || self.roles.get_policy().guest_allowance.per_minute == 0);
         let needs_review = self.winner.is_protected() || is_allowance_closed;
         if !is_included && !merge.conflicts.is_empty() {
             return Ok(State::Conflict(ConflictCause::Overlap(merge.conflicts)));

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use bifrost_record::{
-    Body, EditId, Field, VerifiedEdit, is_change_included, merge_bodies, remove_undone_changes,
+    Body, EditId, Field, VerifiedEdit, is_change_included, is_change_redundant, merge_bodies,
+    remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
@@ -141,6 +142,45 @@ impl<'a> RevertFinder<'a> {
             (versions.iter()).filter_map(|node| self.reverts.get(&node.rank.id)?.as_ref());
         Ok(list_overlapped_fields(reverts, current, merged))
     }
+}
+
+/// Lists the fields in which `own` undoes a change of its ancestors `lost_ids` that another author has
+/// made too. Its reapplication would also undo that author's change, which it has not seen.
+/// `versions` are `winner` and its ancestors since `fork`.
+pub(super) fn list_wrongly_reverted_fields(
+    [fork, base, own, winner]: [&Body; 4],
+    ancestry: &Ancestry<'_>,
+    versions: &[Node],
+    lost_ids: &[EditId],
+) -> Vec<Field> {
+    let reverted = remove_undone_changes(fork, base, own);
+    if reverted.has_equal_text(base) {
+        return Vec::new();
+    }
+    let merges = versions.iter().filter(|node| {
+        (node.original.iter().chain(&node.accepted_id)).any(|id| lost_ids.contains(id))
+    });
+    let without_lost_changes = merges
+        .filter_map(|node| {
+            ancestry
+                .read_body(&node.rank.id)
+                .zip(ancestry.read_body(&node.parent?))
+        })
+        .take(lost_ids.len())
+        .fold(winner.clone(), |body, (merge, parent)| {
+            merge_bodies(&merge, &parent, &body).body
+        });
+    if without_lost_changes.deleted != reverted.deleted {
+        return vec![Field::Deleted];
+    }
+    let mut fields = vec![Field::Title, Field::Tags, Field::Synopsis];
+    fields.retain(|field| {
+        let [base, reverted, other] =
+            [base, &reverted, &without_lost_changes].map(|body| extract_field(body, *field));
+        !is_change_redundant(&base, &reverted, &other)
+            && merge_bodies(&base, &reverted, &other).conflicts.is_empty()
+    });
+    fields
 }
 
 fn list_overlapped_fields<'a>(

@@ -94,6 +94,10 @@ fn list_sentence_moves(diff: &TextDiff) -> Vec<RangeLink> {
 pub(super) fn list_sentence_links(diffs: [&TextDiff; 2]) -> Vec<RangeLink> {
     let moves = diffs.map(list_sentence_moves);
     let mut links = moves.concat();
+    links.extend(
+        (diffs.iter().flat_map(|diff| &diff.reordered_ranges))
+            .map(|range| [range.clone(), range.clone()]),
+    );
     for (own_moves, other_moves) in moves.iter().zip(moves.iter().rev()) {
         let mut other_moves = Vec::from_iter(other_moves);
         other_moves.sort_by_key(|link| compute_span(link).start);

@@ -286,6 +286,11 @@ fn change_conflicts_with_a_different_change_of_its_words() {
             "By Mo Ito, Al Orr, Jo Day, Ed Kim.",
         ],
         ["One. Two.", "It is new. One. Two.", "One. Two. It is new."],
+        [
+            "By Al in Rome, Jo in Rome.",
+            "By Al in Rome, Jo in Oslo.",
+            "By Jo in Rome, Al in Rome.",
+        ],
         ["Go.", "Go. It is good.", "Go. It is not good."],
         [
             "One. Two. Three. Four.",

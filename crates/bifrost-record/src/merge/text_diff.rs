@@ -3,7 +3,7 @@
 //! Equal sentences are aligned first, then similar ones, and then the words between those. Spaces
 //! are never aligned. Here a *word* is any other token, so also a punctuation mark or a line break.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use unicode_segmentation::UnicodeSegmentation;
@@ -28,6 +28,9 @@ pub(super) struct TextDiff<'a> {
     pub sections: Vec<(Range<usize>, Phrases<'a>)>,
     /// The sentences of `before`, and those of `after`, that are aligned with no equal one.
     pub changed_sentences: [Vec<ChangedSentence<'a>>; 2],
+    /// The sentences of `before` whose terms change their order. The equal words around those, as in
+    /// a list of similar items, can have moved with them.
+    pub reordered_ranges: Vec<Range<usize>>,
 }
 
 pub(super) struct ChangedSentence<'a> {
@@ -160,6 +163,7 @@ impl<'a> TextDiff<'a> {
             hunks: Vec::new(),
             passages: Vec::new(),
             sections: Vec::new(),
+            reordered_ranges: Vec::new(),
             changed_sentences: Default::default(),
         };
         let (old, new) = (split_sentences(&diff.before), split_sentences(&diff.after));
@@ -251,7 +255,15 @@ impl<'a> TextDiff<'a> {
                 );
                 added.extend(new.iter().map(|sentence| make_entry(sentence, &before)));
             }
+            let first_hunk_index = self.hunks.len();
             self.add_hunks((before.clone(), after), budget);
+            // One moved term in a corrected sentence leaves the other words where they were.
+            if self.count_moved_terms(&self.hunks[first_hunk_index..]) > usize::from(is_match) {
+                self.reordered_ranges.extend(
+                    old.first()
+                        .map(|first| first.range.start..first.range.end - 1),
+                );
+            }
             new_sentences.extend(new.iter().map(|sentence| {
                 (
                     list_words(&self.after[sentence.range.clone()]),
@@ -269,6 +281,21 @@ impl<'a> TextDiff<'a> {
             }
         }
         self.sections.push((section, new_sentences));
+    }
+
+    /// Counts the terms that one of `hunks` removes and another adds.
+    fn count_moved_terms(&self, hunks: &[Hunk]) -> usize {
+        let (mut removed, mut added) = (BTreeSet::<&&str>::new(), BTreeSet::new());
+        for hunk in hunks {
+            let [old, new] = [
+                &self.before[hunk.before.clone()],
+                &self.after[hunk.after.clone()],
+            ]
+            .map(|tokens| BTreeSet::from_iter(tokens.iter().filter(|token| is_term(token))));
+            removed.extend(&old - &new);
+            added.extend(&new - &old);
+        }
+        removed.intersection(&added).count()
     }
 
     /// Compares the tokens `removed` with the tokens `added`, word by word.

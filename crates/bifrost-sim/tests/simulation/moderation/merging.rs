@@ -3,6 +3,7 @@
 mod disk_loss;
 mod known_issues_merging;
 mod lost_changes;
+mod lost_reverts;
 mod needless_conflicts;
 mod status;
 mod waiting;

@@ -224,18 +224,27 @@ fn decision_on_a_later_edit_leaves_the_conflict_of_an_earlier_one() {
 
 #[test]
 fn guest_does_not_reapply_a_change_that_its_pending_successor_undid() {
-    let mut simulation = start_community(SimulationConfig::with_roles(10, 1, 1, 1).with_catalog(1));
-    simulation.partition(&[vec![0], vec![1, AUTHOR]]);
-    let first = set_title(&mut simulation, AUTHOR, "Mistake");
-    simulation.wait_until(seconds(60), "the endorsement", |simulation| {
-        simulation.is_showing(AUTHOR, &first)
-    });
-    simulation.stop(1);
-    set_title(&mut simulation, AUTHOR, "Video 0");
-    submit_fix(&mut simulation, 0, 0, "Mistake", false);
-    simulation.heal();
-    simulation.run_for(seconds(180));
-    assert_eq!(get_title(&simulation, 0, 0), "Video 0");
+    // The guest has not seen the fix, so it must not undo the fix's equal change.
+    for (fix_title, expected) in [
+        ("Video 0", Outcome::Included),
+        ("Mistake", Outcome::Conflict),
+    ] {
+        let mut simulation =
+            start_community(SimulationConfig::with_roles(10, 1, 1, 1).with_catalog(1));
+        simulation.partition(&[vec![0], vec![1, AUTHOR]]);
+        let first = set_title(&mut simulation, AUTHOR, "Mistake");
+        simulation.wait_until(seconds(60), "the endorsement", |simulation| {
+            simulation.is_showing(AUTHOR, &first)
+        });
+        simulation.stop(1);
+        let second = set_title(&mut simulation, AUTHOR, "Video 0");
+        submit_fix(&mut simulation, 0, 0, fix_title, false);
+        simulation.heal();
+        simulation.run_for(seconds(180));
+        assert_eq!(get_title(&simulation, 0, 0), fix_title);
+        assert_eq!(get_outcome(&simulation, &second), expected);
+        assert_eq!(sum_counter(&simulation, "reapplications", "signed"), 0);
+    }
 }
 
 #[test]

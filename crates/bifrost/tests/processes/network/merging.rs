@@ -250,3 +250,33 @@ async fn edit_of_a_video_that_an_import_has_not_delivered_merges_or_conflicts() 
     .await
     .map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolution_of_a_protected_fix_is_protected() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 2), (Role::Member, 3)]).await?;
+    publish_edit(cluster, 2, "edit VIDEO --title Old").await?;
+    cluster
+        .get_emulator()
+        .set_partition(&[vec![1], vec![0, 2, 3, 4]], false);
+    let fix = run_command(cluster, 1, "fix VIDEO --title Mine --timeout 0")?;
+    for command in ["fix VIDEO --synopsis Theirs", "unprotect VIDEO"] {
+        run_command(cluster, OWNER, command)?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_for_output(cluster, 1, "edits", |page| {
+        page["edits"][0]["conflict"]["cause"] == "protection"
+    })
+    .await?;
+    publish_edit(
+        cluster,
+        1,
+        &format!("resolve {}", fix["edit_id"].as_str().unwrap()),
+    )
+    .await?;
+    let winner = run_command(cluster, 2, "show VIDEO")?;
+    assert_eq!(
+        json!([winner["title"], winner["protected"]]),
+        json!(["Mine", true])
+    );
+    Ok(())
+}

@@ -42,23 +42,57 @@ fn equal_change_that_a_successor_extended_is_included() {
 }
 
 #[test]
-fn rollback_merges_all_conflicts_of_a_video() {
+fn rollback_merges_a_conflict_below_many_newer_ones() {
     let mut simulation = start_with_guest(3);
     isolate_peer(&mut simulation, AUTHOR);
+    let edit = change_body(&mut simulation, AUTHOR, |body| body.synopsis += " Mine.");
     for index in 0..20 {
-        add_tag(&mut simulation, AUTHOR, &format!("tag{index}"));
+        set_title(&mut simulation, AUTHOR, &format!("Left{index}"));
     }
-    let expected_tags = get_body(&simulation, AUTHOR).tags;
     submit_fix(&mut simulation, 0, 0, "Fixed", false);
     simulation.run_for(seconds(10));
-    change_body(&mut simulation, 1, |body| body.deleted = true);
+    extend_branch(&mut simulation, 1, 1);
     heal_partition(&mut simulation);
     assert_eq!(
         list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len(),
-        20
+        21
     );
     roll_back_peer(&mut simulation, 1);
-    assert!(get_body(&simulation, 0).tags.ends_with(&expected_tags[2..]));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
+
+#[test]
+fn accepted_edit_of_a_promoted_guest_is_reapplied() {
+    let (mut simulation, guest) = (start_with_guest(5), 4);
+    block_allowance(&mut simulation);
+    let edit = add_tag(&mut simulation, guest, "noir");
+    set_title(&mut simulation, guest, "Corrected");
+    simulation.run_for(seconds(60));
+    (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+    let key = simulation.get_peer_id(guest);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
+
+#[test]
+fn change_that_two_moderators_accepted_is_no_conflict_after_its_replacement() {
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 2, 4, 0).with_catalog(1));
+    submit_fix(&mut simulation, 0, 0, "Fixed", true);
+    simulation.run_for(seconds(2));
+    let edit = set_title(&mut simulation, AUTHOR, "Proposed");
+    simulation.run_for(seconds(60));
+    simulation.stop(AUTHOR);
+    simulation.partition(&[vec![0], vec![1, 2, 3, 4, 5]]);
+    for moderator in [0, 1] {
+        (simulation.call(moderator, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+        simulation.run_for(seconds(2));
+    }
+    submit_fix(&mut simulation, 0, 0, "Replaced", true);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! A revert that lost undoes only the change that its author saw.
+
+use super::lost_changes::{isolate_peer, start_with_guest};
+use super::*;
+
+const AUTHOR: usize = 2;
+
+#[test]
+fn losing_revert_keeps_the_equal_change_of_another_author() {
+    let changes: [[fn(&mut Body); 2]; 4] = [
+        [|body| body.tags.clear(), |body| body.tags.truncate(1)],
+        [|body| body.deleted = true, |body| body.synopsis.clear()],
+        [|body| body.deleted = true; 2],
+        [
+            |body| body.title = "Two. Three.".into(),
+            |body| body.title = "Two. Three. One.".into(),
+        ],
+    ];
+    for [reverted_change, winning_change] in changes {
+        let mut simulation = start_partition(1);
+        set_title(&mut simulation, 6, "One. Two. Three.");
+        heal_partition(&mut simulation);
+        simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+        let fork = get_body(&simulation, AUTHOR);
+        change_body(&mut simulation, 3, reverted_change);
+        change_body(&mut simulation, AUTHOR, |body| *body = fork);
+        change_body(&mut simulation, 6, |_| {});
+        let edit = change_body(&mut simulation, 6, winning_change);
+        heal_partition(&mut simulation);
+        assert!(
+            simulation.is_showing(0, &edit),
+            "{:?}",
+            get_body(&simulation, 0)
+        );
+    }
+}
+
+/// Makes the edit of peer 3 with `change` lose, so that it is reapplied.
+fn reapply_change(simulation: &mut Simulation, change: impl FnOnce(&mut Body)) -> VerifiedEdit {
+    isolate_peer(simulation, 3);
+    let edit = change_body(simulation, 3, change);
+    extend_branch(simulation, 1, 2);
+    heal_partition(simulation);
+    edit
+}
+
+#[test]
+fn old_losing_revert_keeps_a_later_reapplied_change() {
+    let mut simulation = start_with_guest(2);
+    isolate_peer(&mut simulation, AUTHOR);
+    let tags = get_body(&simulation, AUTHOR).tags;
+    change_body(&mut simulation, AUTHOR, |body| body.tags.clear());
+    let revert = change_body(&mut simulation, AUTHOR, |body| body.tags = tags);
+    extend_branch(&mut simulation, 1, 3);
+    heal_partition(&mut simulation);
+    let edit = reapply_change(&mut simulation, |body| body.tags.clear());
+    assert_eq!(
+        [revert, edit].map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Changed, Outcome::Reapplied]
+    );
+}
+
+#[test]
+fn reapplied_replacement_of_an_equal_change_is_no_conflict() {
+    let mut simulation = start_with_guest(3);
+    isolate_peer(&mut simulation, AUTHOR);
+    let edit = set_title(&mut simulation, AUTHOR, "Corrected");
+    set_title(&mut simulation, 1, "Corrected");
+    heal_partition(&mut simulation);
+    reapply_change(&mut simulation, |body| body.title = "Replaced".into());
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
