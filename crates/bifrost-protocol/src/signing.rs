@@ -9,10 +9,18 @@ use bifrost_record::{
 
 use crate::Context;
 use crate::errors::CommandError;
+use crate::runtime::MetadataTable;
+use crate::store::Table;
 use crate::token_bucket::{TokenBucket, get_rate_bucket};
 
 /// Timestamps of own edits increase strictly, unless the clock steps back by more than this.
 pub(crate) const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
+
+/// The used part of a member's burst, with its Unix time. A restart must not refill it.
+const DEBTS: MetadataTable<(u64, u32)> = MetadataTable::new(Table::OwnEdits);
+const DEBT_KEY: &[u8] = b"signing_debt";
+/// A smaller part of the burst is not stored, which saves a write for nearly every edit.
+const MIN_STORED_BURST_RATIO: f64 = 1.0 / 64.0;
 
 #[derive(Default)]
 pub(crate) struct SigningState {
@@ -49,9 +57,35 @@ impl Context {
             return Ok(());
         };
         if bucket.try_take(now, count as f64) {
+            self.save_signing_debt();
             Ok(())
         } else {
             Err(bucket.get_wait(now, count as f64))
+        }
+    }
+
+    fn save_signing_debt(&mut self) {
+        if let Some((rate, bucket)) = &self.signing.signing_limit
+            && let used_count = f64::from(rate.burst) - bucket.get_tokens(self.now)
+            && used_count >= f64::from(rate.burst) * MIN_STORED_BURST_RATIO
+        {
+            let debt = (self.unix_ms, used_count.round() as u32);
+            DEBTS.write_value(self, DEBT_KEY, &debt);
+        }
+    }
+
+    pub(crate) fn load_signing_debt(&mut self) {
+        let (now, unix_ms) = (self.now, self.unix_ms);
+        if let Ok(Some((saved_at_ms, used_count))) = DEBTS.read_value(&*self.reader, DEBT_KEY)
+            && let Some(rate) = self
+                .roles
+                .get_grant(&self.peer_id())
+                .map(|grant| grant.rate)
+            && let Some(bucket) = self.get_signing_bucket()
+        {
+            let elapsed_minutes = unix_ms.saturating_sub(saved_at_ms) as f64 / 60_000.0;
+            let debt = f64::from(used_count) - elapsed_minutes * f64::from(rate.per_minute);
+            bucket.take_with_debt(now, debt.clamp(0.0, f64::from(rate.burst)));
         }
     }
 

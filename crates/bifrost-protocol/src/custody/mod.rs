@@ -16,7 +16,6 @@ mod quota;
 mod recall;
 mod retained;
 mod selection;
-mod signing_debt;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -96,7 +95,7 @@ impl Component for Custody {
     type Timer = CustodyTimer;
 
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        self.load_signing_debt(context);
+        context.load_signing_debt();
         self.start_outbox(context)
     }
 

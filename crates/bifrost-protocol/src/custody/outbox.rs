@@ -174,7 +174,6 @@ impl Custody {
 
     /// Makes `edits`, which are staged as retained, one batch, and asks custodians for it.
     pub(super) fn enqueue_batch(&mut self, context: &mut Context, edits: &[VerifiedEdit]) {
-        self.save_signing_debt(context);
         self.enqueue_ids(context, list_ids(edits));
     }
 

@@ -244,7 +244,6 @@ fn guest_turns_from_a_member_with_a_full_disk_to_a_healthy_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart refills the burst of endorsements")]
 fn restart_does_not_refill_the_burst_that_endorsements_used() {
     let mut config = SimulationConfig::with_roles(1, 1, MEMBER_COUNT - 1, 1);
     config.policy.member_rate = bifrost_record::Rate {
@@ -265,8 +264,5 @@ fn restart_does_not_refill_the_burst_that_endorsements_used() {
         simulation.run_for(seconds(2));
     }
     simulation.run_for(seconds(60));
-    assert!(
-        count_shown(&simulation, "Paid") <= 6,
-        "known issue: a restart refills the burst of endorsements"
-    );
+    assert!(count_shown(&simulation, "Paid") <= 6);
 }
