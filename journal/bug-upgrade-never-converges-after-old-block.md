@@ -6,7 +6,10 @@
 
 **Cause.** The additive kept lists no longer revoked such an edit, and no moderator could receive it to list it.
 
-**Fix.** A member that shows it endorses it after 30 s, as release 0.3.0 did. An edit that only guests show stays with them until the
-video's next edit, as in that release.
+**Fix.** A member that shows it endorses it after 30 s, as release 0.3.0 did. Any other holder reports it to a moderator's
+peer. A guest's word cannot make it valid, because the blocked key could claim the same for a new edit. So that peer revokes it by id, and
+it goes to review. An outdated moderator must not [delete kept edits](bug-upgrade-during-catch-up-revokes-kept-edits.md) again, so it first
+waits 2 minutes for a member's endorsement, and signs nothing without a member neighbor. Until then the holders differ from the others.
 
-**Test.** `edit_that_no_moderator_has_reaches_all_peers`.
+**Test.** `edit_that_no_moderator_has_reaches_all_peers`, `edit_that_only_a_guest_has_is_revoked_and_goes_to_review`,
+`stale_moderator_among_guests_revokes_no_kept_edit`. `edit_that_only_a_guest_has_converges_without_a_moderator` is expected to fail.

@@ -273,6 +273,7 @@ interface LogEntry {
   block?: boolean;
   revocation_id?: string;
   undone?: boolean;
+  revoked?: boolean;
   author?: string;
   reason?: string;
 }

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use bifrost_record::{
-    Edit, EditId, IdPrefix128, PeerId, Rank, RecordId, RevocationCommand, RevocationStatus,
-    RoleTable, Signed, Target, VerifiedEdit, decode, encode,
+    Authority, Edit, EditId, IdPrefix128, PartKind, PeerId, Rank, RecordId, RevocationCommand,
+    RevocationStatus, RoleTable, Signed, SignedPart, SigningContext, Target, VerifiedEdit, decode,
+    encode,
 };
 
 use crate::Context;
@@ -66,16 +67,56 @@ pub(crate) fn compute_listed_id(decision: &ReviewDecision) -> RecordId {
     ))
 }
 
-/// Returns whether the signer of `decision` is a moderator, or the owner kept it at the removal.
+/// Returns `decision` as a part for a revocation of `target`. One that names no authority counts as
+/// signed under each appointment.
+pub(crate) fn make_decision_part(decision: &ReviewDecision, target: Target) -> SignedPart<'static> {
+    let authority = match (decision.authority, target) {
+        (Authority::Unnamed, Target::Appointment(id)) => Authority::Appointment(id),
+        (Authority::Unnamed, _) => Authority::Guest,
+        (authority, _) => authority,
+    };
+    let context = SigningContext::new(authority, decision.timestamp_ms);
+    let part = SignedPart::from_id(
+        compute_listed_id(decision),
+        decision.moderator,
+        context,
+        PartKind::RoleRecord,
+    );
+    match decision.accepted_as {
+        Some(_) => part.with_accepted_change(decision.edit),
+        None => part,
+    }
+}
+
+/// Lists the owner's revocations that apply to `decision`, each with its [`make_decision_part`].
+fn list_decision_revocations<'a>(
+    roles: &'a RoleTable,
+    decision: &ReviewDecision,
+) -> impl Iterator<Item = (RevocationStatus<'a>, SignedPart<'static>)> {
+    list_owner_revocations(roles)
+        .filter(|(key, _)| *key == decision.moderator)
+        .map(|(_, status)| {
+            (
+                status,
+                make_decision_part(decision, status.revocation.target),
+            )
+        })
+        .filter(|(status, part)| roles.is_under_target(part, status.revocation.target))
+}
+
+/// Returns whether `decision` is signed under a moderator's current authority, or the owner has kept it.
 pub(crate) fn is_decision_authorized(roles: &RoleTable, decision: &ReviewDecision) -> bool {
-    roles.is_moderator(&decision.moderator)
-        || roles.was_ever_moderator(&decision.moderator)
-            && list_owner_revocations(roles).any(|(key, status)| {
-                key == decision.moderator
-                    && roles.is_listed(
-                        &status.revocation.kept_pages,
-                        compute_listed_id(decision).into(),
-                    )
+    let signer = &decision.moderator;
+    let is_current = match decision.authority.get_base() {
+        Authority::Unnamed => true,
+        Authority::Charter => *signer == roles.get_owner(),
+        Authority::Appointment(id) => roles.list_appointments(signer).any(|other| other == id),
+        _ => false,
+    };
+    is_current && roles.is_moderator(signer)
+        || roles.was_ever_moderator(signer)
+            && list_decision_revocations(roles, decision).any(|(status, part)| {
+                roles.is_listed(&status.revocation.kept_pages, part.compute_id().into())
             })
 }
 
@@ -85,36 +126,45 @@ pub(crate) fn compute_decision_marker() -> IdPrefix128 {
     RecordId(blake3::derive_key("bifrost listed decision", &[])).into()
 }
 
-/// Lists the former moderators whose rejections stay only if [`is_decision_authorized`] holds.
-pub(crate) fn list_removed_moderators(roles: &RoleTable) -> impl Iterator<Item = PeerId> {
-    let removals = list_owner_revocations(roles).filter(|(key, status)| {
-        matches!(status.revocation.target, Target::Appointment(_))
-            && status.until_ms.is_some()
-            && !roles.is_moderator(key)
-            && roles.is_listed(&status.revocation.kept_pages, compute_decision_marker())
-    });
-    removals.map(|(key, _)| key)
+/// Returns whether `status` ends an appointment, and keeps only the decisions in its list.
+fn is_listing_removal(roles: &RoleTable, status: &RevocationStatus<'_>) -> bool {
+    matches!(status.revocation.target, Target::Appointment(_))
+        && status.until_ms.is_some()
+        && roles.is_listed(&status.revocation.kept_pages, compute_decision_marker())
+}
+
+/// Lists the key of each removal that revokes rejections, with its date and the end of its interval.
+pub(crate) fn list_removed_moderators(
+    roles: &RoleTable,
+) -> impl Iterator<Item = (PeerId, Range<u64>)> {
+    list_owner_revocations(roles)
+        .filter(|(_, status)| is_listing_removal(roles, status))
+        .filter_map(|(key, status)| Some((key, status.revocation.timestamp_ms..status.until_ms?)))
 }
 
 /// Returns whether the owner has revoked `decision`, so that its edit awaits review again. A removal
 /// sends the fix of an acceptance to review instead.
 pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) -> bool {
-    if decision.accepted_as.is_none()
-        && !is_decision_authorized(roles, decision)
-        && list_removed_moderators(roles).any(|key| key == decision.moderator)
-    {
-        return true;
+    let (mut is_removed, mut is_kept) = (false, false);
+    for (status, part) in list_decision_revocations(roles, decision) {
+        let is_covered = roles.is_covered_by(&part, &status);
+        if is_listing_removal(roles, &status) {
+            is_removed |= is_covered;
+            is_kept |= !is_covered;
+        } else if let Some(period_ms) = get_period(&status) {
+            // Only a named authority can have an unblock number.
+            let is_future_dated = is_covered
+                && decision.timestamp_ms >= period_ms.end
+                && decision.authority != Authority::Unnamed;
+            if period_ms.contains(&decision.timestamp_ms)
+                || is_future_dated
+                || roles.is_listed(&status.revocation.revoked_pages, part.compute_id().into())
+            {
+                return true;
+            }
+        }
     }
-    list_owner_revocations(roles).any(|(key, status)| {
-        key == decision.moderator
-            && get_period(&status).is_some_and(|period_ms| {
-                period_ms.contains(&decision.timestamp_ms)
-                    || roles.is_listed(
-                        &status.revocation.revoked_pages,
-                        compute_listed_id(decision).into(),
-                    )
-            })
-    })
+    decision.accepted_as.is_none() && is_removed && !is_kept
 }
 
 /// Calls `visit` with each stored decision, revoked ones included.

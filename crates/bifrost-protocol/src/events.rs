@@ -74,6 +74,11 @@ pub(crate) enum PeerEvent {
     // For `authority`.
     /// This moderator's peer must revoke the endorsement of the winner.
     RejectedEditShown(VerifiedEdit),
+    /// Holders have reported these entries, which a revoked list omits.
+    ListExtensionNeeded(
+        crate::omissions::ListExtension,
+        Vec<bifrost_record::IdPrefix128>,
+    ),
     /// This moderator's peer must block the member, for the given reason.
     GrantRateExceeded(PeerId, String),
     /// The neighbor seems to have authority records that this peer lacks.
@@ -126,6 +131,8 @@ pub(crate) enum PeerEvent {
     // For `moderation`.
     /// Asks to offer the stored edit to the moderators.
     ReviewNeeded(VerifiedEdit),
+    /// A revoked list may omit this stored edit.
+    OmittedEditFound(VerifiedEdit),
 
     // For `routing`.
     /// Asks for routes to the target, after the given number of failed searches.

@@ -29,6 +29,7 @@ pub mod membership;
 mod metrics;
 pub mod moderation;
 pub mod names;
+mod omissions;
 mod peer;
 mod requests;
 pub mod restoration;

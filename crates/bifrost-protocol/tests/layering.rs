@@ -18,8 +18,8 @@ fn get_layer(module: &str) -> Layer {
         "collections" | "config" | "errors" | "metrics" | "requests" | "time" | "token_bucket" => {
             Layer::Base
         }
-        "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "routes"
-        | "runtime" | "scheduler" | "stripes" | "signing" | "trust" => Layer::Service,
+        "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "omissions"
+        | "routes" | "runtime" | "scheduler" | "stripes" | "signing" | "trust" => Layer::Service,
         "peer" => Layer::Peer,
         _ => Layer::Component,
     }

@@ -64,6 +64,8 @@ pub enum PartKind {
 #[derive(Clone, Copy, Debug)]
 enum IdSource<'a> {
     Known(RecordId),
+    /// The id of an acceptance, and the change id of its edit.
+    Acceptance(RecordId, RecordId),
     Header(&'a CommunityId, &'a EditHeader),
     Endorsement(&'a CommunityId, &'a Endorsement, &'a EditHeader),
 }
@@ -90,10 +92,18 @@ impl SignedPart<'_> {
         }
     }
 
+    /// Returns this part as a review's acceptance of the change `change_id`.
+    pub fn with_accepted_change(self, change_id: RecordId) -> Self {
+        Self {
+            source: IdSource::Acceptance(self.compute_id(), change_id),
+            ..self
+        }
+    }
+
     /// Returns the id of the record.
     pub fn compute_id(&self) -> RecordId {
         match self.source {
-            IdSource::Known(id) => id,
+            IdSource::Known(id) | IdSource::Acceptance(id, _) => id,
             IdSource::Header(community, header) => header.compute_id(community),
             IdSource::Endorsement(community, endorsement, _) => endorsement.compute_id(community),
         }
@@ -109,12 +119,13 @@ impl SignedPart<'_> {
     }
 
     /// Returns the entry of a revoked list that covers the further endorsements of the same change.
-    /// `None` unless this is an endorsement.
+    /// `None` unless this is an endorsement or an acceptance.
     pub fn compute_change_entry(&self) -> Option<IdPrefix128> {
         match self.source {
             IdSource::Endorsement(community, _, header) => {
                 Some(compute_change_entry(community, header))
             }
+            IdSource::Acceptance(_, change_id) => Some(derive_change_entry(change_id)),
             _ => None,
         }
     }
@@ -125,7 +136,10 @@ pub(crate) fn compute_change_entry(community: &CommunityId, header: &EditHeader)
     let original = header
         .reapplication
         .map(|reapplication| reapplication.original);
-    let change_id = original.unwrap_or_else(|| header.compute_id(community));
+    derive_change_entry(original.unwrap_or_else(|| header.compute_id(community)))
+}
+
+fn derive_change_entry(change_id: RecordId) -> IdPrefix128 {
     RecordId(blake3::derive_key("bifrost endorsed change", &change_id.0)).into()
 }
 

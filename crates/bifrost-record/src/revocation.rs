@@ -55,7 +55,7 @@ pub struct Revocation {
     pub timestamp_ms: u64,
 }
 
-/// What the issuer of a [`Revocation`] ordered. It is for the log, and has no effect on validity.
+/// What the issuer of a [`Revocation`] ordered. Only [`Self::Supplement`] has an effect on validity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RevocationCommand {
     Block,
@@ -65,10 +65,15 @@ pub enum RevocationCommand {
         /// The descriptions that it changed at the issuer's peer.
         video_count: u64,
     },
-    /// Adds a kept list to a block or a demotion of record format 1.
+    /// Adds a kept list or a revoked list to a block or a demotion of record format 1.
     Upgrade,
     /// Revokes the endorsement of a rejected edit.
     Rejection,
+    /// Lists the changes of further endorsements that `rollback` covers. It is in force only while that
+    /// rollback, which has the same target, is.
+    Supplement {
+        rollback: RecordId,
+    },
 }
 
 /// Shortens or cancels one [`Revocation`], or cancels a block of format 1.
@@ -194,6 +199,11 @@ impl FromStr for Target {
 }
 
 impl Revocation {
+    /// Returns whether its command is [`RevocationCommand::Rollback`].
+    pub fn is_rollback(&self) -> bool {
+        matches!(self.command, RevocationCommand::Rollback { .. })
+    }
+
     /// Returns whether this is the first step of a block or a demotion, which covers only later dates.
     pub fn is_preliminary(&self) -> bool {
         matches!(
@@ -219,7 +229,7 @@ impl Payload for Revocation {
 
     fn get_format(&self) -> u8 {
         match self.command {
-            RevocationCommand::Rejection => 3,
+            RevocationCommand::Rejection | RevocationCommand::Supplement { .. } => 3,
             _ => self.authority.get_format().max(2),
         }
     }

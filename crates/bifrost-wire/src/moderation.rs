@@ -1,7 +1,8 @@
 //! The messages of the `moderation` component.
 
 use bifrost_record::{
-    Edit, EditId, MAX_REASON_BYTES, Payload, PeerId, RecordError, RecordKind, Signed,
+    Authority, Edit, EditId, IdPrefix128, MAX_REASON_BYTES, Payload, PeerId, RecordError,
+    RecordKind, Signed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,11 @@ pub enum ModerationMessage {
     Decision(Box<Signed<ReviewDecision>>),
     /// Sent only to a neighbor, and reliably.
     Rejections(RejectionMessage),
+    /// The entries that a revoked list omits, as edits of the sender show.
+    OmissionOffer(Vec<IdPrefix128>),
+    /// A moderator asks for the edits of offered entries.
+    OmissionRequest(Vec<IdPrefix128>),
+    OmittedEdit(Box<Edit>),
 }
 
 /// The messages between two neighbors.
@@ -35,8 +41,11 @@ pub enum RejectionMessage {
 
 /// A moderator's verdict on a pending edit or a proposal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedDecision", into = "EncodedDecision")]
 pub struct ReviewDecision {
     pub moderator: PeerId,
+    /// It is [`Authority::Unnamed`] before record format 3.
+    pub authority: Authority,
     /// The decision also covers the reapplications of this edit.
     pub edit: EditId,
     /// The version that carries the accepted text: the edit itself, or the moderator's edit that
@@ -46,12 +55,66 @@ pub struct ReviewDecision {
     pub timestamp_ms: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct EncodedDecision(PeerId, EditId, FormatFields, String, u64);
+
+/// The first two variants are the encoding of format 1, so stored bytes need no conversion.
+#[derive(Serialize, Deserialize)]
+enum FormatFields {
+    Rejected,
+    Accepted(EditId),
+    Format3(Option<EditId>, Authority),
+}
+
+impl From<ReviewDecision> for EncodedDecision {
+    fn from(value: ReviewDecision) -> Self {
+        let fields = match (value.accepted_as, value.authority) {
+            (None, Authority::Unnamed) => FormatFields::Rejected,
+            (Some(id), Authority::Unnamed) => FormatFields::Accepted(id),
+            (accepted_as, authority) => FormatFields::Format3(accepted_as, authority),
+        };
+        Self(
+            value.moderator,
+            value.edit,
+            fields,
+            value.reason,
+            value.timestamp_ms,
+        )
+    }
+}
+
+impl From<EncodedDecision> for ReviewDecision {
+    fn from(encoded: EncodedDecision) -> Self {
+        let EncodedDecision(moderator, edit, fields, reason, timestamp_ms) = encoded;
+        let (accepted_as, authority) = match fields {
+            FormatFields::Rejected => (None, Authority::Unnamed),
+            FormatFields::Accepted(id) => (Some(id), Authority::Unnamed),
+            FormatFields::Format3(accepted_as, authority) => (accepted_as, authority),
+        };
+        Self {
+            moderator,
+            authority,
+            edit,
+            accepted_as,
+            reason,
+            timestamp_ms,
+        }
+    }
+}
+
 impl Payload for ReviewDecision {
     const KIND: RecordKind = RecordKind::ReviewDecision;
     const NAME: &'static str = "review decision";
 
     fn get_signer(&self) -> PeerId {
         self.moderator
+    }
+
+    fn get_format(&self) -> u8 {
+        match self.authority {
+            Authority::Unnamed => 1,
+            _ => 3,
+        }
     }
 
     fn check_structure(&self) -> Result<(), RecordError> {

@@ -1,6 +1,7 @@
 //! The moderation log: the community's role records, and the decisions that this peer knows.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Query, State};
 use axum::routing::get;
@@ -31,7 +32,11 @@ pub(super) fn create_router() -> Router<ApiState> {
 fn format_subject(roles: &RoleTable, target: Target) -> String {
     let subject = match target {
         Target::Redemption(invite) => Target::Invite(invite),
-        Target::Grant(_) | Target::Appointment(_) => {
+        Target::Grant(id) => (roles
+            .find_any_record(id)
+            .and_then(|record| Some(record.as_grant()?.member)))
+        .map_or(target, Target::Key),
+        Target::Appointment(_) => {
             (roles.list_target_keys(target).pop_first()).map_or(target, Target::Key)
         }
         _ => target,
@@ -41,7 +46,7 @@ fn format_subject(roles: &RoleTable, target: Target) -> String {
 
 /// Describes the end of the block, revocation or format 1 grant `id`.
 fn describe_end(roles: &RoleTable, id: &RecordId, is_cancellation: bool) -> Value {
-    let (action, target) = match roles.get_records().get(id).map(|record| &**record) {
+    let (action, target) = match roles.find_any_record((*id).into()).as_deref() {
         Some(AuthorityRecord::LegacyBlock(block)) => ("unblock", block.payload.target),
         Some(AuthorityRecord::Grant(grant)) => ("revoke", Target::Key(grant.payload.member)),
         Some(AuthorityRecord::Revocation(signed)) => match signed.payload.target {
@@ -57,7 +62,8 @@ fn describe_end(roles: &RoleTable, id: &RecordId, is_cancellation: bool) -> Valu
 fn describe_revocation(roles: &RoleTable, status: RevocationStatus<'_>) -> Value {
     let target = status.revocation.target;
     let action = match (status.revocation.command, target) {
-        (RevocationCommand::Upgrade, _) => "upgrade",
+        (RevocationCommand::Upgrade, _) if status.revocation.revoked_pages.is_empty() => "upgrade",
+        (RevocationCommand::Upgrade | RevocationCommand::Supplement { .. }, _) => "extend",
         (RevocationCommand::Rejection, _) => "unendorse",
         (_, Target::Appointment(_)) => "dismiss",
         (_, Target::Grant(_)) => "revoke",
@@ -69,6 +75,17 @@ fn describe_revocation(roles: &RoleTable, status: RevocationStatus<'_>) -> Value
         "target": format_subject(roles, target),
         "revocation_id": status.id,
         "undone": status.until_ms.is_none(),
+    })
+}
+
+/// Returns the status of the suspended `record`, if it is a revocation.
+fn make_cancelled_status(record: &VerifiedAuthority) -> Option<RevocationStatus<'_>> {
+    Some(RevocationStatus {
+        id: record.id(),
+        revocation: record.as_revocation()?,
+        until_ms: None,
+        unblock_number: 0,
+        is_complete: true,
     })
 }
 
@@ -110,6 +127,7 @@ fn describe_record(roles: &RoleTable, record: &VerifiedAuthority) -> Value {
             json!(
                 roles
                     .get_revocation(&id)
+                    .or_else(|| make_cancelled_status(record))
                     .map(|status| describe_revocation(roles, status))
             ),
             &signed.payload.reason,
@@ -157,6 +175,11 @@ fn describe_row(
     roles: &RoleTable,
     ((timestamp_ms, moderator), row): ((u64, PeerId), Row<'_>),
 ) -> Value {
+    let record_id = match &row {
+        Row::Record(record) => Some(record.id()),
+        Row::Rollback(revocations) => revocations.first().map(|status| status.id),
+        Row::Entry(_) => None,
+    };
     let mut document = match row {
         Row::Record(record) => describe_record(roles, record),
         Row::Entry(entry) => describe_entry(entry),
@@ -167,6 +190,9 @@ fn describe_row(
             document
         }
     };
+    if record_id.is_some_and(|id| !roles.get_records().contains_key(&id)) {
+        document["revoked"] = json!(true);
+    }
     document["timestamp_ms"] = json!(timestamp_ms);
     document["moderator"] = json!(moderator);
     document
@@ -177,6 +203,16 @@ pub(super) fn describe_cause(roles: &RoleTable, id: &RecordId) -> Option<Value> 
     let status = (roles.find_final_revocation(id)).or_else(|| roles.get_revocation(id))?;
     let row = match status.revocation.command {
         RevocationCommand::Rollback { .. } => Row::Rollback(roles.list_command_revocations(id)),
+        RevocationCommand::Supplement { rollback } => {
+            let revocations = roles.list_command_revocations(&rollback);
+            return Some(describe_row(
+                roles,
+                (
+                    revocations.first()?.get_command_key(),
+                    Row::Rollback(revocations),
+                ),
+            ));
+        }
         _ => Row::Record(roles.get_records().get(&status.id)?),
     };
     Some(describe_row(roles, (status.get_command_key(), row)))
@@ -189,6 +225,31 @@ fn is_preliminary_step(roles: &RoleTable, record: &VerifiedAuthority) -> bool {
         _ => record.id(),
     };
     record.as_grant().is_none() && roles.find_final_revocation(&id).is_some()
+}
+
+/// Lists the rows of the records that the owner's rollback or removal of their signer has revoked.
+fn list_suspended_rows(roles: &RoleTable) -> Vec<((u64, PeerId), Row<'_>)> {
+    let (mut rows, mut rollbacks) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    // The steps of a large block share their command key and their target.
+    let mut blocks = BTreeSet::new();
+    for record in roles.list_suspended_records() {
+        let Some(key) = record.get_timestamp_ms().zip(record.get_signer()) else {
+            continue;
+        };
+        match make_cancelled_status(record) {
+            Some(status) if status.revocation.is_rollback() => {
+                rollbacks.entry(key).or_default().push(status)
+            }
+            Some(status) if !blocks.insert((key, status.revocation.target)) => {}
+            _ if is_preliminary_step(roles, record) => {}
+            _ => rows.push((key, Row::Record(record))),
+        }
+    }
+    for (key, mut revocations) in rollbacks {
+        revocations.sort_by_key(|status| status.revocation.target);
+        rows.push((key, Row::Rollback(revocations)));
+    }
+    rows
 }
 
 /// Lists the entries, newest first.
@@ -216,6 +277,7 @@ async fn list_moderation_log(
         let entries = (entries.iter())
             .map(|entry| ((entry.timestamp_ms, entry.moderator), Row::Entry(entry)));
         let mut rows: Vec<_> = entries.chain(rollbacks).chain(records).collect();
+        rows.extend(list_suspended_rows(roles));
         rows.sort_by_key(|(key, _)| Reverse(*key));
         let documents = page.select(rows).map(|row| describe_row(roles, row));
         json!({ "entries": Vec::from_iter(documents) })

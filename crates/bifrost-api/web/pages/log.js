@@ -4,6 +4,7 @@ import { fetchJson } from "../api.js";
 import {
   PAGE_LENGTH,
   getOffset,
+  renderBadge,
   renderEmptyState,
   renderHeading,
   renderPager,
@@ -30,6 +31,7 @@ const ACTION_TEXTS = {
   undo: "Undid an action against",
   upgrade: "Listed the edits that stay valid of",
   unendorse: "Removed a rejected edit that was endorsed by",
+  extend: "Revoked further edits that an earlier action covers, of",
   grant: "Granted membership to",
   revoke: "Revoked the membership of",
   block: "Blocked",
@@ -65,9 +67,11 @@ function renderEntryRow(entry) {
     renderPeer(entry.moderator),
     action,
     entry.reason ? h("bdi", {}, entry.reason) : null,
-    entry.revocation_id &&
-      !AUTOMATIC_ACTIONS.includes(entry.action) &&
-      renderUndoButton(entry.revocation_id, entry.undone ?? false),
+    entry.revoked
+      ? renderBadge("revoked by the owner")
+      : entry.revocation_id &&
+        !AUTOMATIC_ACTIONS.includes(entry.action) &&
+        renderUndoButton(entry.revocation_id, entry.undone ?? false),
   ];
 }
 

@@ -4,7 +4,7 @@
 //! to [`Context::run_when_durable`] runs; only then are the records pushed.
 
 use bifrost_record::{
-    AuthorityRecord, EndorsementKind, PartKind, PeerId, PolicyFields, Rate, RecordId,
+    AuthorityRecord, EndorsementKind, IdPrefix128, PartKind, PeerId, PolicyFields, Rate, RecordId,
     RevocationCommand, Role, Target, VerifiedAuthority, VerifiedEdit,
 };
 
@@ -14,6 +14,7 @@ use super::scope::RecordSource;
 use super::{AuthorityComponent, RevocationScope, RoleCommand};
 use crate::Context;
 use crate::errors::CommandError;
+use crate::omissions::ListExtension;
 
 impl AuthorityComponent {
     pub(crate) fn set_role(
@@ -261,12 +262,32 @@ impl AuthorityComponent {
         let mut scope = RevocationScope::new(target, 0..0);
         scope.revoked_ids.push(part.compute_id().into());
         let reason = format!("Edit {} was rejected", edit.get_change_id());
-        let mut signer = self.create_record_signer(context, &reason);
-        match signer.sign_revocation(scope, RevocationCommand::Rejection) {
+        self.publish_automatic_revocation(context, scope, RevocationCommand::Rejection, &reason);
+    }
+
+    /// Signs `extension` with the revoked list `entries`.
+    pub(crate) fn extend_revoked_list(
+        &mut self,
+        context: &mut Context,
+        extension: ListExtension,
+        entries: Vec<IdPrefix128>,
+    ) {
+        let mut scope = RevocationScope::new(extension.target, extension.from_ms..0);
+        scope.revoked_ids = entries;
+        self.publish_automatic_revocation(context, scope, extension.get_command(), "");
+    }
+
+    fn publish_automatic_revocation(
+        &mut self,
+        context: &mut Context,
+        scope: RevocationScope,
+        command: RevocationCommand,
+        reason: &str,
+    ) {
+        let mut signer = self.create_record_signer(context, reason);
+        match signer.sign_revocation(scope, command) {
             Ok(()) => self.publish_authority_records(context, signer.records),
-            Err(error) => {
-                tracing::warn!(%error, "cannot revoke the endorsement of a rejected edit")
-            }
+            Err(error) => tracing::warn!(%error, ?command, "cannot sign an automatic revocation"),
         }
     }
 

@@ -143,6 +143,7 @@ impl Component for AuthorityComponent {
             }
             PeerEvent::Ready => {
                 self.upgrade_next_target(context);
+                self.keep_unlisted_decisions(context);
                 self.schedule_relay(context);
                 self.resume_blocks(context);
             }

@@ -6,13 +6,10 @@ use std::sync::Arc;
 use bifrost_catalog::principal_scan::{
     Arrival, list_affected_videos, list_first_copies, read_in_parallel,
 };
-use bifrost_record::{
-    Authority, CommunityId, IdPrefix128, PartKind, RoleTable, SignedPart, SigningContext, Target,
-    VideoKey,
-};
+use bifrost_record::{CommunityId, IdPrefix128, RoleTable, SignedPart, Target, VideoKey};
 
 use crate::Context;
-use crate::decisions::{compute_listed_id, visit_decisions, visit_queued_edits};
+use crate::decisions::{make_decision_part, visit_decisions, visit_queued_edits};
 use crate::store::{Principal, StoreError, StoreReader};
 
 /// The records that a new revocation covers.
@@ -109,16 +106,9 @@ pub(super) fn map_target_parts<T: Send + Sync>(
         values.extend(parts.filter_map(|part| convert_if_targeted(part, arrival)));
     })?;
     if !moderators.is_empty() {
-        // A decision names no appointment, so it counts as signed under each one.
-        let authority = match target {
-            Target::Appointment(id) => Authority::Appointment(id),
-            _ => Authority::Guest,
-        };
         visit_decisions(reader, |decision| {
             if moderators.contains(&decision.moderator) {
-                let (id, signer) = (compute_listed_id(&decision), decision.moderator);
-                let context = SigningContext::new(authority, decision.timestamp_ms);
-                let part = SignedPart::from_id(id, signer, context, PartKind::RoleRecord);
+                let part = make_decision_part(&decision, target);
                 values.extend(convert_if_targeted(part, Arrival::default()));
             }
         })?;

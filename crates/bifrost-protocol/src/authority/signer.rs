@@ -13,6 +13,8 @@ use crate::Context;
 
 /// A previous command that is dated further ahead than this means that the clock was set back.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 60_000;
+/// Limit on the Unix time in an unblock number, so that a wrong clock leaves 2^28 higher numbers.
+const MAX_UNBLOCK_SECONDS: u64 = 0xF000_0000;
 
 /// Collects the records of one command. They share a date and a reason.
 pub(crate) struct RecordSigner<'a> {
@@ -161,7 +163,9 @@ impl RecordSigner<'_> {
         let unblock_number = match revocation.target {
             // No record is signed under this target.
             Target::Redemption(_) => 0,
-            _ => self.roles.find_last_unblock_number().saturating_add(1),
+            // The date also puts the number above the earlier ones that this peer has not received.
+            _ => (self.roles.find_last_unblock_number().saturating_add(1))
+                .max((self.context.timestamp_ms / 1000).min(MAX_UNBLOCK_SECONDS) as u32),
         };
         let until_ms = revocation.timestamp_ms.max(self.context.timestamp_ms);
         self.sign_reinstatement(block, Some(until_ms), unblock_number)

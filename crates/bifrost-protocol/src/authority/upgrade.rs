@@ -3,15 +3,20 @@
 //! Those records refuse their targets' edits on arrival, so a new peer would never get the ones
 //! that the others show. Each moderator's peer therefore lists those in its own catalog that no list
 //! has yet. Such a list revokes nothing and the lists add up, so an outdated signer does no harm.
+//!
+//! The removals of releases up to 0.4.0 list no review decisions. The owner's peer adds those.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use bifrost_record::{IdPrefix128, RevocationCommand, RoleTable, Target, Validity};
+use bifrost_record::{Authority, IdPrefix128, RevocationCommand, RoleTable, Target, Validity};
 
 use super::scope::list_target_videos;
 use super::{AuthorityComponent, CommandResult, RevocationScope};
 use crate::Context;
+use crate::decisions::{
+    compute_listed_id, is_decision_authorized, is_decision_revoked, visit_decisions,
+};
 use crate::store::{StoreError, StoreReader, VersionKind};
 
 #[derive(Default)]
@@ -85,6 +90,32 @@ impl AuthorityComponent {
                 });
             },
         );
+    }
+
+    /// Keeps the stored decisions of former moderators that no list has, if this peer is the owner. It
+    /// took each of them while its signer was a moderator.
+    pub(super) fn keep_unlisted_decisions(&mut self, context: &mut Context) {
+        if context.peer_id() != context.roles.get_owner() {
+            return;
+        }
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        let result = visit_decisions(&*context.reader, |decision| {
+            if decision.authority == Authority::Unnamed
+                && !is_decision_authorized(&context.roles, &decision)
+                && !is_decision_revoked(&context.roles, &decision)
+                && context.roles.was_ever_moderator(&decision.moderator)
+            {
+                let ids = lists.entry(Target::Key(decision.moderator)).or_default();
+                ids.push(compute_listed_id(&decision).into());
+            }
+        });
+        let result = result.map_err(Into::into).and_then(|()| {
+            (lists.into_iter())
+                .try_for_each(|(target, ids)| self.publish_kept_list(context, target, ids))
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot list the kept decisions; the next start retries");
+        }
     }
 
     fn publish_kept_list(

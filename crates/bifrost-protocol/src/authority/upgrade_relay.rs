@@ -1,7 +1,7 @@
 //! Passes on the withheld winners that no moderator's kept list has.
 //!
 //! Only its holders can show such a winner. As in release 0.3.0, a member that shows one endorses
-//! it, so that all peers converge.
+//! it, so that all peers converge. Any other holder reports it to the moderators.
 
 use std::time::Duration;
 
@@ -34,9 +34,7 @@ fn list_withheld_winners(
 
 impl AuthorityComponent {
     pub(super) fn schedule_relay(&mut self, context: &mut Context) {
-        if context.roles.is_member(&context.peer_id())
-            && !context.roles.list_targets_to_upgrade().is_empty()
-        {
+        if !context.roles.list_targets_to_upgrade().is_empty() {
             context.set_timer(Timer::Authority(AuthorityTimer::Relay), RELAY_DELAY);
         }
     }
@@ -55,15 +53,18 @@ impl AuthorityComponent {
     fn relay_winners(&mut self, context: &mut Context, mut keys: Vec<VideoKey>) {
         let signing_context = SigningContext::new(Authority::Unnamed, 0);
         for key in keys.split_off(keys.len().saturating_sub(PAGE_LENGTH)) {
-            if let Ok(Some(winner)) = context.reader.get_winner(key)
-                && context.roles.check_edit(&winner) == Validity::Withheld
-                && let Ok(edit) = (context.identity).endorse_edit(
-                    &context.community,
-                    &winner,
-                    EndorsementKind::Relay,
-                    signing_context,
-                )
-                && context.roles.check_edit(&edit) == Validity::Valid
+            let winner = context.reader.get_winner(key).ok().flatten();
+            let Some(winner) =
+                winner.filter(|winner| context.roles.check_edit(winner) == Validity::Withheld)
+            else {
+                continue;
+            };
+            if let Ok(edit) = (context.identity).endorse_edit(
+                &context.community,
+                &winner,
+                EndorsementKind::Relay,
+                signing_context,
+            ) && context.roles.check_edit(&edit) == Validity::Valid
             {
                 context.replace_winner(
                     WinnerVersion::from_edit(&winner),
@@ -71,6 +72,8 @@ impl AuthorityComponent {
                     0,
                 );
                 context.push_event(PeerEvent::AdvertisementNeeded);
+            } else {
+                context.push_event(PeerEvent::OmittedEditFound(winner));
             }
         }
         if !keys.is_empty() {

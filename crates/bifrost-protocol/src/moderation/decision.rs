@@ -95,13 +95,15 @@ impl Moderation {
                 "edit {id} is already rejected"
             )));
         }
+        let signing_context = context.get_signing_context();
         let decision = ReviewDecision {
             moderator: context.peer_id(),
+            authority: signing_context.authority,
             edit: edit.get_change_id(),
             accepted_as: (input.map(|input| self.publish_accepted_edit(context, &edit, input)))
                 .transpose()?,
             reason: reason.to_owned(),
-            timestamp_ms: context.get_signing_context().timestamp_ms,
+            timestamp_ms: signing_context.timestamp_ms,
         };
         let signed = context
             .identity

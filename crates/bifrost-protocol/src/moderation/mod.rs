@@ -16,12 +16,15 @@
 //! | `10`, edit id | the date of a replicated acceptance, and the id |
 //! | `11`, Unix time | the step by which the clock was set back from that time |
 //! | `12`, video key | the key: its winner may be a rejected edit |
+//! | `13`, list entry | the id and the endorsement of a stored edit that a revoked list omits |
+//! | `14` | the lead of this peer's clock over its neighbors' |
 
 mod decision;
 mod decision_polling;
 mod enforcement;
 mod in_flight;
 mod log;
+mod omissions;
 mod rejections;
 mod review;
 mod revoked_rejections;
@@ -49,6 +52,7 @@ const REAPPLICATION_PREFIX: u8 = 8;
 const IN_FLIGHT_PREFIX: u8 = 9;
 const ACCEPTANCE_PREFIX: u8 = 10;
 const ENFORCEMENT_PREFIX: u8 = 12;
+const OMISSION_PREFIX: u8 = 13;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -61,6 +65,7 @@ pub(crate) struct Moderation {
     applied_periods: revoked_rejections::AppliedPeriods,
     /// The epoch, and the number of role records other than grants, that all of the above reflect.
     applied_roles: (u64, usize),
+    omissions: omissions::OmissionState,
     polling: decision_polling::PollingState,
     /// The videos whose winners may be rejected edits.
     rejected_winners: std::collections::BTreeSet<bifrost_record::VideoKey>,
@@ -107,6 +112,13 @@ impl Component for Moderation {
                 self.handle_rejection_message(context, route.link, message)
             }
             ModerationMessage::Rejections(_) => Ok(()),
+            ModerationMessage::OmissionOffer(entries) => check_count(entries.len())
+                .map(|()| self.handle_omission_offer(context, &route, entries)),
+            ModerationMessage::OmissionRequest(entries) => check_count(entries.len())
+                .map(|()| self.handle_omission_request(context, &route, &entries)),
+            ModerationMessage::OmittedEdit(edit) => {
+                self.handle_omitted_edit(context, &route, *edit)
+            }
         }
     }
 
@@ -115,6 +127,8 @@ impl Component for Moderation {
             ModerationTimer::OfferRound => self.run_offer_round(context),
             ModerationTimer::PollDecisions => self.poll_decisions(context),
             ModerationTimer::EnforceRejections => self.enforce_rejections(context),
+            ModerationTimer::OfferOmissions => self.run_omission_round(context),
+            ModerationTimer::ExtendLists => self.extend_lists(context),
         }
     }
 
@@ -122,7 +136,10 @@ impl Component for Moderation {
         match *event {
             PeerEvent::LinkOpened(link) => self.offer_rejections(context, link),
             PeerEvent::LinkClosed(link) => self.remove_rejection_link(link),
-            PeerEvent::Ready => self.restart_polling(context),
+            PeerEvent::Ready => {
+                self.restart_polling(context);
+                self.restart_omission_rounds(context);
+            }
             PeerEvent::RolesChanged => {
                 self.apply_revocations_to_review(context);
                 self.offer_rejections_to_all(context);
@@ -159,6 +176,7 @@ impl Moderation {
         self.send_recent_decisions(context, peer);
         if context.roles.is_moderator(peer) {
             self.send_review_offer(context, peer);
+            self.send_omission_offer(context, peer);
         }
     }
 

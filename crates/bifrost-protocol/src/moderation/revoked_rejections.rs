@@ -12,14 +12,14 @@ use crate::decisions::{
     is_decision_revoked, list_removed_moderators, list_rolled_back_periods, visit_decisions,
 };
 
-/// The result of [`list_rolled_back_periods`] that the queue and the offers reflect, and an empty
-/// period for each of [`list_removed_moderators`].
+/// The results of [`list_rolled_back_periods`] and [`list_removed_moderators`] that the queue and the
+/// offers reflect.
 pub(super) type AppliedPeriods = Vec<(PeerId, Range<u64>)>;
 
 impl Moderation {
     /// Reads the stored decisions only if the owner has changed the periods.
     pub(super) fn apply_rolled_back_periods(&mut self, context: &mut Context) {
-        let removals = list_removed_moderators(&context.roles).map(|key| (key, 0..0));
+        let removals = list_removed_moderators(&context.roles);
         let periods = Vec::from_iter(list_rolled_back_periods(&context.roles).chain(removals));
         if periods == self.applied_periods {
             return;

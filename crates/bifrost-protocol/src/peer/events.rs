@@ -87,6 +87,9 @@ impl Peer {
             }
 
             PeerEvent::RejectedEditShown(edit) => self.authority.revoke_endorsement(context, &edit),
+            PeerEvent::ListExtensionNeeded(extension, entries) => self
+                .authority
+                .extend_revoked_list(context, extension, entries),
             PeerEvent::GrantRateExceeded(signer, reason) => self
                 .authority
                 .block_excessive_signer(context, signer, reason),
@@ -137,6 +140,7 @@ impl Peer {
             }
 
             PeerEvent::ReviewNeeded(edit) => self.moderation.submit_for_review(context, &edit),
+            PeerEvent::OmittedEditFound(edit) => self.moderation.add_omitted_edit(context, &edit),
 
             PeerEvent::SearchNeeded(target, failure_count) => {
                 self.routing.start_search(context, target, failure_count)

@@ -26,6 +26,7 @@ use crate::catalog::revalidation_queue::{Examination, Scope};
 use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::voucher::{GenerationClaim, Voucher};
+use crate::omissions::list_omitted_edits;
 use crate::runtime::{Callback, Component, Timer};
 use crate::store::{StoreError, StoreReader, Table, WinnerVersion, visit_metadata};
 use crate::{Context, Instant};
@@ -65,8 +66,8 @@ enum Action {
     },
 }
 
-/// The action for one video, and the result of [`list_unjudged_edits`].
-type Findings = (Action, Vec<VerifiedEdit>);
+/// The action for one video, and the results of [`list_unjudged_edits`] and [`list_omitted_edits`].
+type Findings = (Action, [Vec<VerifiedEdit>; 2]);
 
 impl Component for Restoration {
     type Source = ();
@@ -165,11 +166,12 @@ impl Restoration {
         is_outdated: bool,
     ) {
         let (mut repeated, mut uncertain_keys) = (Vec::new(), Vec::new());
-        let (mut has_restored, mut unjudged_edits) = (false, Vec::new());
+        let (mut has_restored, mut events) = (false, Vec::new());
         for (examination, result) in results {
             let key = examination.key;
-            let result = result.map(|(action, edits)| {
-                unjudged_edits.extend(edits);
+            let result = result.map(|(action, [unjudged_edits, omitted_edits])| {
+                events.extend(unjudged_edits.into_iter().map(PeerEvent::ReviewNeeded));
+                events.extend(omitted_edits.into_iter().map(PeerEvent::OmittedEditFound));
                 action
             });
             match result {
@@ -190,8 +192,8 @@ impl Restoration {
                 }
             }
         }
-        for edit in unjudged_edits {
-            context.push_event(PeerEvent::ReviewNeeded(edit));
+        for event in events {
+            context.push_event(event);
         }
         if has_restored {
             self.has_restored = true;
@@ -259,11 +261,12 @@ fn collect_findings(
     let action = examine_video(reader, roles, examination)?;
     let edits = match action {
         // The video is examined again after the lookup.
-        Action::AskNeighbors => Ok(Vec::new()),
-        _ => list_unjudged_edits(reader, roles, examination.key),
+        Action::AskNeighbors => Ok(Default::default()),
+        _ => list_unjudged_edits(reader, roles, examination.key)
+            .and_then(|edits| Ok([edits, list_omitted_edits(reader, roles, examination.key)?])),
     };
     match edits {
-        Err(StoreError::Corrupt(_)) => Ok((action, Vec::new())),
+        Err(StoreError::Corrupt(_)) => Ok((action, Default::default())),
         edits => Ok((action, edits?)),
     }
 }

@@ -45,7 +45,9 @@ pub(super) fn verify_content(
         RoutedContent::Moderation(ModerationMessage::Decision(decision)) => {
             decision.clone().verify(community).map(drop)?
         }
-        RoutedContent::Moderation(ModerationMessage::Submit(edit))
+        RoutedContent::Moderation(
+            ModerationMessage::Submit(edit) | ModerationMessage::OmittedEdit(edit),
+        )
         | RoutedContent::Archive(ArchiveMessage::Response(edit) | ArchiveMessage::Deposit(edit)) => {
             Edit::clone(edit).verify(community).map(drop)?
         }

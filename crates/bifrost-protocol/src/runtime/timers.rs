@@ -110,6 +110,8 @@ pub(crate) enum ModerationTimer {
     OfferRound,
     PollDecisions,
     EnforceRejections,
+    OfferOmissions,
+    ExtendLists,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -29,6 +29,10 @@ pub(crate) enum Resource {
     ReceivedReviewEdits,
     /// The offered edits that this peer sends, whoever asks for them.
     SentReviewEdits,
+    /// The same three limits for the edits that a revoked list omits.
+    OfferedOmissions,
+    ReceivedOmissions,
+    SentOmissions,
     /// The requests of one guest that the allowance serves or counts as demand, so that one guest's
     /// import does not look like an attack.
     EndorsementRequests,
@@ -95,7 +99,8 @@ impl Resource {
             (Self::TotalRoleBytes, true) => (2e6, 32e6),
             (Self::FloodSourceBytes, _) => (16e3, 256e3),
             (Self::UnpacedBytes, _) => (50e3, 500e3),
-            (Self::SentReviewEdits, _) => (2.0, 256.0),
+            (Self::OfferedOmissions | Self::ReceivedOmissions, _) => (10.0, 256.0),
+            (Self::SentReviewEdits | Self::SentOmissions, _) => (2.0, 256.0),
             (Self::EndorsementRequests, _) => (8.0, 12.0),
             (Self::EndorsementRefusals, _) => (4.0, 40.0),
             (Self::RequestedProbes, _) => (1.0, 10.0),

@@ -6,7 +6,7 @@ use super::RoleTable;
 use crate::carried::compute_change_entry;
 use crate::{
     AuthorityRecord, EditHeaders, EndorsementKind, IdPrefix128, PartKind, PeerId, RecordId,
-    Reinstatement, Revocation, SignedPart, Target, UNBOUNDED_MS,
+    Reinstatement, Revocation, RevocationCommand, SignedPart, Target, UNBOUNDED_MS,
 };
 
 /// A revocation in the table.
@@ -161,10 +161,19 @@ impl RoleTable {
     /// Returns whether a rollback has revoked an endorsement of the edit, of its original, or of
     /// another reapplication of that.
     pub fn is_change_rolled_back(&self, headers: EditHeaders<'_>) -> bool {
-        let entry = compute_change_entry(headers.community, headers.header);
+        self.is_entry_revoked(compute_change_entry(headers.community, headers.header))
+    }
+
+    /// Returns whether `entry` is in the revoked list of a revocation that is not cancelled.
+    pub fn is_entry_revoked(&self, entry: IdPrefix128) -> bool {
         self.list_revocations().any(|status| {
             status.until_ms.is_some() && self.is_listed(&status.revocation.revoked_pages, entry)
         })
+    }
+
+    /// Returns whether the revocation `status` covers `part`, which must be signed under its target.
+    pub fn is_covered_by(&self, part: &SignedPart<'_>, status: &RevocationStatus<'_>) -> bool {
+        self.get_coverage(status, part, part.compute_id().into()) == Coverage::Covered
     }
 
     /// Returns the pages that a revocation names and the table lacks.
@@ -205,7 +214,7 @@ impl RoleTable {
         // The end of the interval is only a date, which does not show when a record was signed.
         let is_end_ignored = || {
             part.unblock_number < status.unblock_number
-                || part.kind != PartKind::Endorsement(EndorsementKind::Review)
+                || matches!(part.kind, PartKind::Endorsement(kind) if kind != EndorsementKind::Review)
                     && !revocation.revoked_pages.is_empty()
                     && (part.compute_change_entry())
                         .is_some_and(|entry| self.is_listed(&revocation.revoked_pages, entry))
@@ -266,7 +275,8 @@ impl RoleTable {
             list_reinstatements().map(|reinstatement| reinstatement.unblock_number);
         let until_ms = list_reinstatements()
             .map(|reinstatement| reinstatement.until_ms)
-            .fold(Some(revocation.until_ms), Option::min);
+            .fold(Some(revocation.until_ms), Option::min)
+            .filter(|_| !self.is_orphaned_supplement(revocation, is_owner_only));
         Some(RevocationStatus {
             id,
             revocation,
@@ -274,6 +284,18 @@ impl RoleTable {
             unblock_number: unblock_numbers.min().unwrap_or(0),
             is_complete: self.complete_revocations.contains(&id),
         })
+    }
+
+    /// Returns whether `revocation` is a supplement whose rollback is not in force.
+    fn is_orphaned_supplement(&self, revocation: &Revocation, is_owner_only: bool) -> bool {
+        let RevocationCommand::Supplement { rollback: id } = revocation.command else {
+            return false;
+        };
+        (self.get_records().get(&id))
+            .and_then(|record| record.as_revocation())
+            .filter(|rollback| rollback.is_rollback() && rollback.target == revocation.target)
+            .and_then(|_| self.get_revocation_status(id, is_owner_only))
+            .is_none_or(|status| !status.is_complete || status.until_ms.is_none())
     }
 
     pub(super) fn list_reinstatements(&self, id: RecordId) -> impl Iterator<Item = &Reinstatement> {

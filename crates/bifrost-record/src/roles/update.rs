@@ -103,7 +103,8 @@ impl RoleTable {
         }
     }
 
-    fn find_any_record(&self, id: IdPrefix128) -> Option<VerifiedAuthority> {
+    /// Like [`Self::find_record`], including suspended records.
+    pub fn find_any_record(&self, id: IdPrefix128) -> Option<VerifiedAuthority> {
         let record = self.find_record(id);
         (record.or_else(|| self.suspended.find_by_prefix(id))).cloned()
     }

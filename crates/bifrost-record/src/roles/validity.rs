@@ -118,6 +118,16 @@ impl RoleTable {
             }
             _ => None,
         };
+        self.list_covering_rollbacks(part).next().is_some()
+            || (suspended_grant.and_then(|grant| grant.get_part(grant.id())))
+                .is_some_and(|part| self.is_rolled_back(&part))
+    }
+
+    /// Lists the rollbacks and the supplements that cover `part`.
+    pub fn list_covering_rollbacks(
+        &self,
+        part: &SignedPart<'_>,
+    ) -> impl Iterator<Item = super::RevocationStatus<'_>> {
         let id = LazyCell::new(|| part.compute_id().into());
         (self.list_legacy_authorities(part).chain([part.authority]))
             .flat_map(|authority| self.list_targets(part, authority))
@@ -126,7 +136,7 @@ impl RoleTable {
             .filter(|status| {
                 matches!(
                     status.revocation.command,
-                    RevocationCommand::Rollback { .. }
+                    RevocationCommand::Rollback { .. } | RevocationCommand::Supplement { .. }
                 )
             })
             // A record that is dated after an unblock may have been signed after it.
@@ -134,9 +144,7 @@ impl RoleTable {
                 unblock_number: 0,
                 ..status
             })
-            .any(|status| self.get_coverage(&status, part, *id) == Coverage::Covered)
-            || (suspended_grant.and_then(|grant| grant.get_part(grant.id())))
-                .is_some_and(|part| self.is_rolled_back(&part))
+            .filter(move |status| self.get_coverage(status, part, *id) == Coverage::Covered)
     }
 
     /// Returns who answers for `edit`. Validity, rates, floods and rollbacks all follow this rule.

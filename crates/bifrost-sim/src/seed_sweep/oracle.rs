@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
     Authority, AuthorityRecord, Basis, CommunityId, EditHeader, EditId, Endorsement,
-    EndorsementKind, IdPrefix128, InviteId, Payload, PeerId, Policy, RecordId, Revocation, Signed,
-    Target, VerifiedEdit,
+    EndorsementKind, IdPrefix128, InviteId, Payload, PeerId, Policy, RecordId, Revocation,
+    RevocationCommand, Signed, Target, VerifiedEdit,
 };
 
 pub type RoleRecords = BTreeMap<RecordId, AuthorityRecord>;
@@ -318,6 +318,19 @@ impl Oracle {
             .then(|| self.is_in_coverage(part, coverage))
     }
 
+    /// Returns whether the revocation `id`, if it is in force, lists only changes among `change_ids`.
+    pub fn lists_only_changes(
+        &self,
+        id: RecordId,
+        change_ids: impl Iterator<Item = EditId>,
+    ) -> bool {
+        let entries = change_ids
+            .map(|id| derive_entry("bifrost endorsed change", id))
+            .collect();
+        (self.coverages.iter())
+            .all(|coverage| coverage.id != id || coverage.revoked_ids.is_subset(&entries))
+    }
+
     /// Returns whether `part` is signed by or under `target`.
     pub fn is_under_target(&self, part: &Part, target: Target) -> bool {
         match (target, part.authority) {
@@ -410,6 +423,11 @@ fn list_coverages(records: &RoleRecords, pages: &RoleRecords) -> Vec<Coverage> {
             }
         }
     }
+    let ids = BTreeSet::from_iter(coverages.iter().map(|coverage| coverage.id));
+    coverages.retain(|coverage| match coverage.revocation.command {
+        RevocationCommand::Supplement { rollback } => ids.contains(&rollback),
+        _ => true,
+    });
     coverages
 }
 

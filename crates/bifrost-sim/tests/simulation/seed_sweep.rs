@@ -211,9 +211,8 @@ fn checker_accepts_a_restoration_for_a_revocation_that_ends_between_two_checks()
 }
 
 #[test]
-#[should_panic(expected = "known issue: RevocationMatchesCommand")]
 fn unblock_reinstates_no_future_dated_edit_in_seed_2612() {
-    run_seed(2612, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(2612, &[]).unwrap();
 }
 
 #[test]

@@ -44,6 +44,9 @@ fn format_entry(entry: &Value) -> String {
         };
         line += &format!("  (id {}{state})", format_short_id(id));
     }
+    if entry["revoked"] == true {
+        line += "  (revoked by the owner)";
+    }
     let reason = entry.get("reason").map(format_value).unwrap_or_default();
     format!("{line}  {reason}").trim_end().to_owned()
 }

@@ -61,6 +61,8 @@ impl SigningChecker {
         for (id, revocation) in &update.new_revocations {
             if revocation.command == RevocationCommand::Rejection {
                 check_revoked_endorsement(simulation, ledger, *id, revocation)?;
+            } else if let RevocationCommand::Supplement { rollback } = revocation.command {
+                check_supplement(ledger, *id, revocation, rollback)?;
             } else if !self.crafted_ids.contains(id) {
                 let clock_ms = (simulation.find_index(&revocation.issuer))
                     .map_or(u64::MAX, |index| {
@@ -233,6 +235,30 @@ fn check_revoked_endorsement(
             ledger.format_edit(&copy.edit)
         );
     }
+    Ok(())
+}
+
+/// Requires that the supplement `id` has no interval, and lists only changes with an endorsement that
+/// `rollback` covers.
+fn check_supplement(
+    ledger: &Ledger,
+    id: RecordId,
+    revocation: &Revocation,
+    rollback: RecordId,
+) -> CheckResult {
+    let oracle = &ledger.get_disk(revocation.issuer).oracle;
+    let change_ids = (ledger.videos.keys())
+        .flat_map(|video| ledger.list_video_copies(*video))
+        .filter(|copy| {
+            (copy.headers[0].1)
+                .is_some_and(|part| oracle.is_covered_by(&part, rollback) == Some(true))
+        })
+        .map(|copy| copy.edit.get_change_id());
+    require!(
+        revocation.until_ms <= revocation.from_ms && oracle.lists_only_changes(id, change_ids),
+        RevocationMatchesCommand,
+        "{revocation:?} covers more than the changes that its rollback has revoked"
+    );
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use bifrost_protocol::authority::{CommandError, RollbackRequest};
 use bifrost_record::{Body, PolicyFields, Rate, RecordId, Target};
 use bifrost_sim::seed_sweep::Checker;
 
-use super::merging::{get_outcome, get_report};
+use super::merging::get_outcome;
 use super::rollback::{get_unix_ms, make_rollback};
 use super::*;
 use Command::*;
@@ -452,14 +452,6 @@ impl Run {
                 // No revocation covers a rejection. Only a removed moderator's is refused on arrival.
                 (false, false) if case.moderator_command == Reject => {
                     &[Outcome::Waiting, Outcome::Rejected]
-                }
-                // An author that knows of the acceptance no longer offers its proposal for review.
-                (false, false)
-                    if (case.owner_command, case.moderator_command)
-                        == (RollBackModerator, Accept)
-                        && get_report(&self.simulation, proposal).decision.is_some() =>
-                {
-                    &[Outcome::Revoked, Outcome::Conflict]
                 }
                 (false, false) => &[Outcome::Waiting],
             };

@@ -1,7 +1,11 @@
 //! Rollbacks and review decisions hold at the peers that were absent when they were made.
 
 use bifrost_protocol::authoring::Outcome;
-use bifrost_record::Target;
+use bifrost_protocol::moderation::ReviewDecision;
+use bifrost_protocol::store::{Store, Table, Write};
+use bifrost_record::{
+    Authority, Revocation, RevocationCommand, Target, UNBOUNDED_MS, VerifiedAuthority, encode,
+};
 
 use super::decisions::decide_review;
 use super::merging::{add_tag, get_outcome, set_title};
@@ -113,7 +117,7 @@ fn undone_removal_of_a_rejected_edit_is_not_repeated() {
     let (mut simulation, _) = endorse_rejected_edit();
     let roles = simulation.get_peer(0).get_roles().clone();
     for status in roles.list_revocations() {
-        if status.revocation.command == bifrost_record::RevocationCommand::Rejection {
+        if status.revocation.command == RevocationCommand::Rejection {
             (simulation.call(0, |peer| peer.undo_revocation(&status.id, ""))).unwrap();
         }
     }
@@ -211,9 +215,10 @@ fn repeated_block_does_not_keep_a_rejected_edit_that_the_first_one_revoked() {
 }
 
 /// Returns a proposal that [`MODERATOR`] rejected after its removal, once it is in review again.
-pub(super) fn reject_after_removal() -> (Simulation, VerifiedEdit) {
+fn reject_after_removal(clock_offset_ms: i64) -> (Simulation, VerifiedEdit) {
     let mut simulation = start_community(SimulationConfig::with_roles(9, 2, 5, 0).with_catalog(1));
     set_title(&mut simulation, 0, "Protected");
+    simulation.set_clock_offset(MODERATOR, clock_offset_ms);
     simulation.partition(&[vec![0], (1..7).collect()]);
     let key = simulation.get_peer_id(MODERATOR);
     (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
@@ -228,7 +233,7 @@ pub(super) fn reject_after_removal() -> (Simulation, VerifiedEdit) {
 
 #[test]
 fn rejection_that_a_removal_does_not_keep_is_revoked_where_it_is_stored() {
-    let (simulation, proposal) = reject_after_removal();
+    let (simulation, proposal) = reject_after_removal(0);
     assert_eq!(get_outcome(&simulation, &proposal), Outcome::Waiting);
 }
 
@@ -251,4 +256,124 @@ fn rejected_edit_with_a_rolled_back_acceptance_is_published_only_by_review() {
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
     decide_review(&mut simulation, 0, &edit, true).unwrap();
     wait_until_titles(&mut simulation, &["Spam"]);
+}
+
+#[test]
+fn revoked_rejection_stays_revoked_after_a_reappointment() {
+    for clock_offset_ms in [0, 86_400_000, -86_400_000] {
+        let (mut simulation, proposal) = reject_after_removal(clock_offset_ms);
+        set_role(&mut simulation, 0, MODERATOR, Role::Moderator);
+        simulation.run_for(seconds(120));
+        assert_eq!(get_outcome(&simulation, &proposal), Outcome::Waiting);
+        wait_until_queued(&mut simulation, seconds(600), &[0, MODERATOR], &[&proposal]);
+        decide_review(&mut simulation, MODERATOR, &proposal, false).unwrap();
+        set_role(&mut simulation, 0, MODERATOR, Role::Member);
+        simulation.run_for(seconds(10));
+        assert_eq!(get_outcome(&simulation, &proposal), Outcome::Rejected);
+    }
+}
+
+#[test]
+fn absent_member_obeys_the_rejection_of_a_moderator_that_release_0_4_0_removed() {
+    let (mut simulation, edit) = start_with_pending_edit(2, seconds(30));
+    let decision = ReviewDecision {
+        moderator: simulation.get_peer_id(MODERATOR),
+        authority: Authority::Unnamed,
+        edit: edit.id(),
+        accepted_as: None,
+        reason: String::new(),
+        timestamp_ms: bifrost_sim::START_UNIX_MS,
+    };
+    let signed_decision =
+        (simulation.get_identity(MODERATOR)).sign(&simulation.get_community(), decision.clone());
+    let roles = simulation.get_peer(0).get_roles().clone();
+    let removal = Revocation {
+        issuer: simulation.get_peer_id(0),
+        authority: Authority::Charter,
+        target: Target::Appointment(roles.list_appointments(&decision.moderator).next().unwrap()),
+        from_ms: 0,
+        until_ms: UNBOUNDED_MS,
+        kept_pages: Vec::new(),
+        revoked_pages: Vec::new(),
+        command: RevocationCommand::Demotion,
+        reason: String::new(),
+        timestamp_ms: decision.timestamp_ms + 1,
+    };
+    let signed = (simulation.get_identity(0)).sign(&simulation.get_community(), removal);
+    let record = VerifiedAuthority::from(signed.unwrap());
+    simulation.stop(0);
+    let mut store = simulation.get_store(0).clone();
+    store.write(Write::Metadata {
+        table: Table::Authority,
+        key: record.id().0.to_vec(),
+        value: Some(encode(&*record)),
+    });
+    store.write(Write::Metadata {
+        table: Table::Review,
+        key: [&[1][..], &edit.id().0].concat(),
+        value: Some(encode(&signed_decision.unwrap().into_signed())),
+    });
+    store.write(Write::Metadata {
+        table: Table::Review,
+        key: [&[7][..], &edit.id().0].concat(),
+        value: Some(encode(&(decision.timestamp_ms, edit.id()))),
+    });
+    store.close(usize::MAX);
+    simulation.start(0);
+    simulation.run_for(seconds(60));
+    simulation.wipe(5);
+    simulation.start(5);
+    simulation.run_for(seconds(300));
+    let peer = simulation.get_peer(5);
+    assert!(!peer.get_roles().is_moderator(&decision.moderator));
+    assert!(peer.get_review_decision(&edit.id()).unwrap().is_some());
+}
+
+#[test]
+fn absent_members_do_not_endorse_a_rejected_edit_with_a_rolled_back_acceptance() {
+    let (mut simulation, edit) = start_with_pending_edit(2, seconds(30));
+    decide_review(&mut simulation, 0, &edit, false).unwrap();
+    set_allowance_blocked(&mut simulation, false);
+    add_tag(&mut simulation, 2, "noir");
+    simulation.run_for(seconds(5));
+    decide_review(&mut simulation, MODERATOR, &edit, true).unwrap();
+    wait_until_titles(&mut simulation, &["Spam"]);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(MODERATOR)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Video 0"]);
+    replace_online_peers(&mut simulation);
+    assert_eq!(get_title(&simulation, 5, 0), "Video 0");
+}
+
+#[test]
+fn returning_guest_learns_of_the_acceptance_by_a_removed_moderator() {
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 7, 1).with_catalog(1));
+    set_title(&mut simulation, 0, "Protected");
+    let proposal = add_tag(&mut simulation, GUEST, "noir");
+    wait_until_queued(&mut simulation, seconds(60), &[MODERATOR], &[&proposal]);
+    simulation.stop(GUEST);
+    decide_review(&mut simulation, MODERATOR, &proposal, true).unwrap();
+    set_role(&mut simulation, 0, MODERATOR, Role::Member);
+    simulation.start(GUEST);
+    simulation.run_for(seconds(60));
+    assert!(is_accepted(&simulation, GUEST, &proposal));
+}
+
+#[test]
+fn superseded_edit_that_a_block_revoked_reaches_review_after_the_rollback_of_its_successor() {
+    let mut config = SimulationConfig::with_members(4, 6).with_catalog(1);
+    config.peer_config.archive = Some(false);
+    let mut simulation = start_community(config);
+    simulation.stop(0);
+    let honest = set_title(&mut simulation, 2, "Honest");
+    let spam = set_title(&mut simulation, 3, "Spam");
+    simulation.start(0);
+    simulation.run_for(seconds(60));
+    set_role(&mut simulation, 0, 2, Role::Blocked);
+    start_rollback(
+        &mut simulation,
+        &make_rollback(Target::Key(spam.author()), false),
+    )
+    .unwrap();
+    wait_until_queued(&mut simulation, seconds(120), &[0], &[&honest]);
 }

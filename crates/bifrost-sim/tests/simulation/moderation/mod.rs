@@ -26,6 +26,7 @@ mod revocations;
 mod rollback;
 mod rollback_faults;
 mod rollback_period;
+mod supplements;
 mod suspects;
 mod unblocks;
 

@@ -91,3 +91,30 @@ fn unblock_of_the_allowance_reinstates_no_future_dated_endorsement() {
         submit_chain(&mut simulation, 1, &[(3, "Honest")]);
     }
 }
+
+/// Returns the title after moderator 1 has blocked and unblocked a vandal. It knows neither the owner's
+/// earlier unblock, nor the future-dated edit that followed it.
+pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64) -> String {
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 4, 0).with_catalog(1));
+    let target = bifrost_record::Target::Key(simulation.get_peer_id(5));
+    let block_and_unblock = |simulation: &mut Simulation, issuer| {
+        (simulation.call(issuer, |peer| peer.block_target(target, ""))).unwrap();
+        (simulation.call(issuer, |peer| peer.unblock_target(target, ""))).unwrap();
+        simulation.run_for(seconds(30));
+    };
+    simulation.set_clock_offset(0, owner_clock_offset_ms);
+    simulation.set_clock_offset(5, 86_400_000);
+    simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5]]);
+    block_and_unblock(&mut simulation, 0);
+    submit_edit(&mut simulation, 5, 0, "Spam");
+    block_and_unblock(&mut simulation, 1);
+    assert_eq!(get_title(&simulation, 2, 0), "Spam");
+    simulation.heal();
+    wait_until_converged(&mut simulation);
+    get_title(&simulation, 2, 0)
+}
+
+#[test]
+fn unblock_reinstates_no_future_dated_edit_that_follows_an_unknown_unblock() {
+    assert_eq!(unblock_on_both_sides(0), "Video 0");
+}

@@ -192,3 +192,31 @@ async fn removal_of_a_large_importer_is_previewed_logged_once_and_undone() -> Re
     read_text(&cluster, 0, &format!("rollback --undo {id}"))?;
     wait_until_value(&cluster, 0..4, &command, "/role", json!("moderator")).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_lists_the_revoked_records_of_a_rolled_back_moderator() -> Result<()> {
+    let cluster = launch_cluster(&[(Role::Moderator, 2), (Role::Member, 2)]).await?;
+    let [moderator, member] = [1, 2].map(|peer| cluster.get_peer_id(peer));
+    let actions = ["block", "unblock", "rollback"];
+    for action in actions {
+        read_text(&cluster, 1, &format!("{action} {member}"))?;
+        wait_until_value(&cluster, [0], "log", "/entries/0/action", json!(action)).await?;
+    }
+    read_text(&cluster, 0, &format!("rollback {moderator} --since all"))?;
+    let log = read_json(&cluster, 0, "log")?;
+    for (index, action) in actions.into_iter().rev().enumerate() {
+        let entry = &log["entries"][index + 1];
+        assert_eq!(
+            [&entry["action"], &entry["revoked"]],
+            [&json!(action), &json!(true)],
+            "{log}"
+        );
+        assert!(entry.to_string().contains(member), "{entry}");
+    }
+    let text = read_text(&cluster, 0, "log")?;
+    assert_eq!(
+        text.matches("(revoked by the owner)").count(),
+        actions.len()
+    );
+    Ok(())
+}

@@ -8,6 +8,8 @@ use bifrost_record::{
 };
 use bifrost_sim::START_UNIX_MS;
 
+use super::super::decisions::decide_review;
+use super::super::review::wait_until_queued;
 use super::*;
 
 const OWNER: usize = 0;
@@ -241,6 +243,7 @@ fn rejection_of_release_0_3_0_reaches_the_members() {
     let (mut simulation, _) = create_stopped_community();
     let decision = ReviewDecision {
         moderator: simulation.get_peer_id(OWNER),
+        authority: Authority::Unnamed,
         edit: sign_legacy_edit(&simulation).id(),
         accepted_as: None,
         reason: String::new(),
@@ -335,15 +338,46 @@ fn edit_that_no_moderator_has_reaches_all_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a withheld edit that only guests show does not converge")]
-fn edit_that_only_a_guest_has_converges() {
+fn edit_that_only_a_guest_has_is_revoked_and_goes_to_review() {
+    for is_blocked in [true, false] {
+        let (mut simulation, grant) = create_stopped_community();
+        match is_blocked {
+            true => drop(store_block(&simulation)),
+            false => store_withdrawal(&simulation, &ALL_PEERS, &grant),
+        }
+        let edit = store_winner(&simulation, &[GUEST]);
+        start_stale_peers_first(&mut simulation);
+        simulation.wait_until(seconds(470), "convergence", Simulation::is_converged);
+        assert_eq!(simulation.get_shown(GUEST, edit.video()), None);
+        wait_until_queued(&mut simulation, seconds(60), &[OWNER], &[&edit]);
+        decide_review(&mut simulation, OWNER, &edit, true).unwrap();
+        wait_until_converged(&mut simulation);
+        assert_eq!(get_title(&simulation, GUEST, 1), "Format 1");
+    }
+}
+
+#[test]
+fn stale_moderator_among_guests_revokes_no_kept_edit() {
+    let (mut simulation, _) = create_stopped_community();
+    store_block(&simulation);
+    let edit = store_winner(&simulation, &[OWNER, GUEST]);
+    simulation.start(MODERATOR);
+    simulation.start(GUEST);
+    simulation.run_for(seconds(900));
+    simulation.start(OWNER);
+    simulation.wait_until_shown(seconds(120), &edit);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a guest's withheld edit converges only with a moderator")]
+fn edit_that_only_a_guest_has_converges_without_a_moderator() {
     let (mut simulation, _) = create_stopped_community();
     store_block(&simulation);
     store_winner(&simulation, &[GUEST]);
-    start_stale_peers_first(&mut simulation);
+    (2..ALL_PEERS.len()).for_each(|index| simulation.start(index));
     simulation.run_for(seconds(600));
     assert!(
         simulation.is_converged(),
-        "known issue: a withheld edit that only guests show does not converge"
+        "known issue: a guest's withheld edit converges only with a moderator"
     );
 }

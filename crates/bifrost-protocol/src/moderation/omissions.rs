@@ -1,0 +1,322 @@
+//! Reports the edits that a revoked list omits to a moderator's peer, which extends the list.
+//!
+//! Every holder offers their entries to the moderators that it meets. Thousands of peers can hold an
+//! edit that was in flight during a rollback, so only its author, endorser and custodians search for one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{
+    Edit, EditId, Endorsement, IdPrefix128, PeerId, Signed, VerifiedEdit, decode, encode,
+};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::submission::ROUND_BACKOFF;
+use super::{MAX_OFFER_COUNT, Moderation, ModerationMessage, ModerationTimer, OMISSION_PREFIX};
+use crate::decisions::make_review_key;
+use crate::events::PeerEvent;
+use crate::message::Violation;
+use crate::omissions::{ListExtension, find_omission};
+use crate::routes::PeerRoute;
+use crate::runtime::Timer;
+use crate::scheduler::quotas::{Account, Resource};
+use crate::store::Table;
+use crate::{Context, Instant};
+
+/// Limit on the entries of one round, and of one extension.
+const MAX_ENTRY_COUNT: usize = 200;
+/// Limit on the reported edits in a moderator's memory.
+const MAX_REPORTED_COUNT: usize = 1000;
+/// The time for which reports are collected. It grows by this much with each supplement of a rollback.
+const BATCH_DELAY: Duration = Duration::from_secs(3);
+/// The time in which a member that shows a withheld edit passes it on. Only then is it revoked.
+const WITHHELD_DELAY: Duration = Duration::from_secs(120);
+const OFFER_TIMER: Timer = Timer::Moderation(ModerationTimer::OfferOmissions);
+const EXTENSION_TIMER: Timer = Timer::Moderation(ModerationTimer::ExtendLists);
+
+#[derive(Default)]
+pub(super) struct OmissionState {
+    /// The entries of the current round.
+    offered_entries: Vec<IdPrefix128>,
+    /// The key of the first row of the next round; `None` for the first row.
+    next_key: Option<Vec<u8>>,
+    round_count: u32,
+    batches: BTreeMap<ListExtension, Batch>,
+}
+
+/// The reported edits of one extension, by their entries.
+struct Batch {
+    due_at: Instant,
+    edits: BTreeMap<IdPrefix128, VerifiedEdit>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OmissionRow {
+    entry: IdPrefix128,
+    id: EditId,
+    /// The store can hold the edit with several endorsements.
+    endorsement: Option<Signed<Endorsement>>,
+}
+
+impl OmissionRow {
+    /// Returns the edit and its extension, unless the edit is no longer stored or omitted.
+    fn read_edit(&self, context: &Context) -> Option<(Edit, ListExtension)> {
+        let stored = context.reader.get_edit(&self.id).ok()??;
+        let edit = Edit {
+            endorsement: self.endorsement.clone(),
+            ..Edit::clone(&stored)
+        };
+        let (_, extension) = find_omission(&context.roles, edit.to_headers(&context.community))?;
+        let is_shown = || {
+            let winner = context
+                .reader
+                .get_winner(edit.header.payload.video.compute_key());
+            matches!(winner, Ok(Some(winner)) if winner.id() == self.id && winner.endorsement == edit.endorsement)
+        };
+        (extension.rollback.is_some() || is_shown()).then_some((edit, extension))
+    }
+}
+
+fn make_omission_key(entry: IdPrefix128) -> Vec<u8> {
+    make_review_key(OMISSION_PREFIX, &encode(&entry))
+}
+
+/// Returns whether `extension` may list `edit`. A withheld edit stays if this peer shows it or a higher
+/// one, or has no member neighbor from which it would have got it.
+fn is_revocable(context: &Context, edit: &VerifiedEdit, extension: ListExtension) -> bool {
+    extension.rollback.is_some()
+        || context
+            .links
+            .keys()
+            .any(|link| context.is_member_link(*link))
+            && (context.reader.get_winner(edit.key()))
+                .is_ok_and(|winner| winner.is_none_or(|winner| winner.rank() < edit.rank()))
+}
+
+fn can_extend_lists(context: &Context) -> bool {
+    context.check_moderator().is_ok() && context.is_ready()
+}
+
+impl Moderation {
+    /// Offers the entry of the stored `edit` until a list has it.
+    pub(crate) fn add_omitted_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        let Some((entry, _)) = find_omission(&context.roles, edit.get_headers()) else {
+            return;
+        };
+        let key = make_omission_key(entry);
+        if context.reader.get_metadata(Table::Review, &key) == Ok(None) {
+            let row = OmissionRow {
+                entry,
+                id: edit.id(),
+                endorsement: edit.endorsement.clone(),
+            };
+            context.write_metadata(Table::Review, &key, Some(encode(&row)));
+            self.restart_omission_rounds(context);
+        }
+    }
+
+    pub(super) fn restart_omission_rounds(&mut self, context: &mut Context) {
+        let rows = context
+            .reader
+            .list_metadata(Table::Review, &[OMISSION_PREFIX], 1);
+        if !rows.is_ok_and(|rows| {
+            rows.iter()
+                .all(|(key, _)| !key.starts_with(&[OMISSION_PREFIX]))
+        }) {
+            self.omissions.round_count = 0;
+            context.advance_timer(OFFER_TIMER, ROUND_BACKOFF.first_delay);
+        }
+    }
+
+    /// Offers the next stored entries, and deletes those that are no longer omitted.
+    pub(super) fn run_omission_round(&mut self, context: &mut Context) {
+        let first_key = self
+            .omissions
+            .next_key
+            .take()
+            .unwrap_or(vec![OMISSION_PREFIX]);
+        let Ok(mut rows) =
+            context
+                .reader
+                .list_metadata(Table::Review, &first_key, MAX_ENTRY_COUNT + 1)
+        else {
+            return context.set_timer(OFFER_TIMER, ROUND_BACKOFF.max_delay);
+        };
+        rows.retain(|(key, _)| key.starts_with(&[OMISSION_PREFIX]));
+        self.omissions.next_key = rows.get(MAX_ENTRY_COUNT).map(|(key, _)| key.clone());
+        self.omissions.offered_entries.clear();
+        let (mut needs_search, mut has_progress) = (false, false);
+        let delay = ROUND_BACKOFF.compute_delay(self.omissions.round_count);
+        for (key, value) in rows.into_iter().take(MAX_ENTRY_COUNT) {
+            let row = decode::<OmissionRow>(&value).ok();
+            let Some(((edit, extension), row)) =
+                row.and_then(|row| Some((row.read_edit(context)?, row)))
+            else {
+                context.write_metadata(Table::Review, &key, None);
+                has_progress = true;
+                continue;
+            };
+            self.omissions.offered_entries.push(row.entry);
+            needs_search |= match extension.rollback {
+                Some(_) => {
+                    context.reader.is_retained(&row.id)
+                        || edit.header.payload.author == context.peer_id()
+                        || (row.endorsement)
+                            .is_some_and(|signed| signed.payload.endorser == context.peer_id())
+                }
+                // Nearly all withheld edits are in a kept list by then.
+                None => delay >= WITHHELD_DELAY,
+            };
+            if can_extend_lists(context)
+                && let Ok(edit) = edit.restore_from_storage(&context.community)
+            {
+                self.add_to_batch(context, edit);
+            }
+        }
+        let state = &mut self.omissions;
+        state.round_count = state.round_count.saturating_add(1);
+        if has_progress || state.offered_entries.is_empty() {
+            self.restart_omission_rounds(context);
+        } else {
+            let delay = delay.mul_f64(context.rng.random_range(0.75..1.0));
+            context.set_timer(OFFER_TIMER, delay);
+        }
+        if needs_search {
+            return self.contact_moderators(context, self.omissions.round_count.saturating_sub(1));
+        }
+        for peer in Vec::from_iter(context.links.values().map(|link| link.peer)) {
+            if context.roles.is_moderator(&peer) {
+                self.send_omission_offer(context, &peer);
+            }
+        }
+    }
+
+    pub(super) fn send_omission_offer(&mut self, context: &mut Context, moderator: &PeerId) {
+        // An entry has twice the size of an offered id.
+        for entries in self
+            .omissions
+            .offered_entries
+            .clone()
+            .chunks(MAX_OFFER_COUNT / 2)
+        {
+            if let Some(route) = context.find_route(moderator) {
+                let offer = ModerationMessage::OmissionOffer(entries.to_vec());
+                self.send_moderation_message(context, &route, offer);
+            }
+        }
+    }
+
+    pub(super) fn handle_omission_offer(
+        &mut self,
+        context: &mut Context,
+        route: &PeerRoute,
+        mut entries: Vec<IdPrefix128>,
+    ) {
+        if !can_extend_lists(context) {
+            return;
+        }
+        entries.retain(|entry| {
+            !(self.omissions.batches.values()).any(|batch| batch.edits.contains_key(entry))
+                && context.try_acquire(Resource::OfferedOmissions, Account::Link(route.link), 1.0)
+                && !context.roles.is_entry_revoked(*entry)
+        });
+        if !entries.is_empty() {
+            self.send_moderation_message(
+                context,
+                route,
+                ModerationMessage::OmissionRequest(entries),
+            );
+        }
+    }
+
+    pub(super) fn handle_omission_request(
+        &mut self,
+        context: &mut Context,
+        route: &PeerRoute,
+        entries: &[IdPrefix128],
+    ) {
+        for entry in entries {
+            if self.omissions.offered_entries.contains(entry)
+                && context.try_acquire(Resource::SentOmissions, Account::Everyone, 1.0)
+                && let Ok(Some(value)) = context
+                    .reader
+                    .get_metadata(Table::Review, &make_omission_key(*entry))
+                && let Ok(row) = decode::<OmissionRow>(&value)
+                && let Some((edit, _)) = row.read_edit(context)
+            {
+                self.send_moderation_message(
+                    context,
+                    route,
+                    ModerationMessage::OmittedEdit(Box::new(edit)),
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_omitted_edit(
+        &mut self,
+        context: &mut Context,
+        route: &PeerRoute,
+        edit: Edit,
+    ) -> Result<(), Violation> {
+        if can_extend_lists(context)
+            && context.try_acquire(Resource::ReceivedOmissions, Account::Link(route.link), 1.0)
+        {
+            let edit = edit.verify(&context.community)?;
+            self.add_to_batch(context, edit);
+        }
+        Ok(())
+    }
+
+    fn add_to_batch(&mut self, context: &mut Context, edit: VerifiedEdit) {
+        let batches = &mut self.omissions.batches;
+        if batches
+            .values()
+            .map(|batch| batch.edits.len())
+            .sum::<usize>()
+            < MAX_REPORTED_COUNT
+            && let Some((entry, extension)) = find_omission(&context.roles, edit.get_headers())
+            && let Some(count) = extension.count_predecessors(&context.roles)
+            && is_revocable(context, &edit, extension)
+        {
+            let batch = batches.entry(extension).or_insert(Batch {
+                due_at: context.now + BATCH_DELAY * (count as u32 + 1),
+                edits: BTreeMap::new(),
+            });
+            if batch.edits.len() < MAX_ENTRY_COUNT
+                && batch.edits.insert(entry, edit).is_none()
+                && extension.rollback.is_none()
+            {
+                batch.due_at = context.now + WITHHELD_DELAY;
+            }
+            context.advance_timer(EXTENSION_TIMER, BATCH_DELAY);
+        }
+    }
+
+    pub(super) fn extend_lists(&mut self, context: &mut Context) {
+        let batches = &mut self.omissions.batches;
+        if !can_extend_lists(context) {
+            // The holders repeat their offers.
+            return batches.clear();
+        }
+        let now = context.now;
+        // Each extension counts towards the limit of the next one, so it is signed first.
+        if let Some((extension, mut batch)) = batches
+            .extract_if(.., |_, batch| batch.due_at <= now)
+            .next()
+        {
+            batch.edits.retain(|entry, edit| {
+                find_omission(&context.roles, edit.get_headers()) == Some((*entry, extension))
+                    && is_revocable(context, edit, extension)
+            });
+            if !batch.edits.is_empty() {
+                let entries = batch.edits.into_keys().collect();
+                context.push_event(PeerEvent::ListExtensionNeeded(extension, entries));
+            }
+        }
+        if !batches.is_empty() {
+            context.set_timer(EXTENSION_TIMER, BATCH_DELAY);
+        }
+    }
+}
