@@ -20,8 +20,13 @@ impl Context {
     /// Stores the open absence, if there is one. Call it before the sync checkpoint advances without
     /// a completed pull.
     pub(crate) fn store_open_absence(&mut self) {
+        self.extend_open_absence(0);
+    }
+
+    /// Like [`Self::store_open_absence`], with a start that is `duration_ms` earlier.
+    pub(super) fn extend_open_absence(&mut self, duration_ms: u64) {
         if let Ok(Some(start_ms)) = self.find_open_absence() {
-            self.write_absence(u64::MAX, Some(start_ms));
+            self.write_absence(u64::MAX, Some(start_ms.saturating_sub(duration_ms)));
         }
     }
 

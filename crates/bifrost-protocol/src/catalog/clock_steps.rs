@@ -12,6 +12,7 @@ use crate::decisions::make_review_key;
 use crate::store::{StoreError, Table, visit_metadata};
 
 const CLOCK_STEP_PREFIX: u8 = 11;
+const CLOCK_LEAD_KEY: [u8; 1] = [14];
 /// A smaller step is not recorded.
 const MIN_STEP_MS: u64 = 5_000;
 
@@ -22,20 +23,67 @@ pub(crate) struct ClockStep {
     pub to_ms: u64,
 }
 
+/// How far this peer's clock is ahead of its neighbors'.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ClockLead {
+    lead_ms: u64,
+    /// The arrival of the last winner before a stop, if `lead_ms` has not been measured since.
+    stopped_at_ms: Option<u64>,
+}
+
+fn make_step_key(from_ms: u64) -> Vec<u8> {
+    make_review_key(CLOCK_STEP_PREFIX, &from_ms.to_be_bytes())
+}
+
 impl Context {
     /// Records a step if the clock is behind `expected_ms`.
     pub(crate) fn detect_clock_step(&mut self, expected_ms: u64) {
         if expected_ms.saturating_sub(self.unix_ms) < MIN_STEP_MS {
             return;
         }
-        let key = make_review_key(CLOCK_STEP_PREFIX, &expected_ms.to_be_bytes());
-        if self.reader.get_metadata(Table::Review, &key) == Ok(None) {
-            let step = ClockStep {
-                from_ms: expected_ms,
-                to_ms: self.unix_ms,
-            };
-            self.write_metadata(Table::Review, &key, Some(encode(&step)));
+        if self
+            .reader
+            .get_metadata(Table::Review, &make_step_key(expected_ms))
+            == Ok(None)
+        {
+            self.write_clock_step(expected_ms, self.unix_ms);
         }
+    }
+
+    fn write_clock_step(&mut self, from_ms: u64, to_ms: u64) {
+        let value = encode(&ClockStep { from_ms, to_ms });
+        self.write_metadata(Table::Review, &make_step_key(from_ms), Some(value));
+    }
+
+    /// Stores that the clock is `lead_ms` ahead of the neighbors'. If it was further ahead before a stop,
+    /// it was set back during that stop, however long that lasted.
+    pub(crate) fn record_clock_lead(&mut self, lead_ms: u64) {
+        let stored = self.read_clock_lead().unwrap_or_default();
+        let step_ms = stored.lead_ms.saturating_sub(lead_ms);
+        match stored.stopped_at_ms {
+            Some(from_ms) if step_ms >= MIN_STEP_MS => {
+                self.write_clock_step(from_ms, from_ms.saturating_sub(step_ms));
+                self.extend_open_absence(step_ms);
+            }
+            None if stored.lead_ms.abs_diff(lead_ms) < MIN_STEP_MS => return,
+            _ => {}
+        }
+        let lead = ClockLead {
+            lead_ms,
+            stopped_at_ms: None,
+        };
+        let value = (lead_ms >= MIN_STEP_MS).then(|| encode(&lead));
+        self.write_metadata(Table::Review, &CLOCK_LEAD_KEY, value);
+    }
+
+    fn read_clock_lead(&self) -> Option<ClockLead> {
+        decode(
+            &self
+                .reader
+                .get_metadata(Table::Review, &CLOCK_LEAD_KEY)
+                .ok()??,
+        )
+        .ok()
     }
 
     /// Records a step if the clock is behind the arrival of the last winner. Call it at the start.
@@ -52,6 +100,10 @@ impl Context {
                 });
         }
         self.detect_clock_step(stored_at_ms);
+        if let Some(mut lead) = self.read_clock_lead() {
+            lead.stopped_at_ms.get_or_insert(stored_at_ms);
+            self.write_metadata(Table::Review, &CLOCK_LEAD_KEY, Some(encode(&lead)));
+        }
     }
 
     /// Lists the steps before which the clock had reached `unix_ms`.

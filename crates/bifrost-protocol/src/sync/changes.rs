@@ -90,6 +90,7 @@ impl Synchronizer {
     /// Records that this peer was current at `time`. An idle peer writes nothing.
     pub(super) fn set_checkpoint(&mut self, context: &mut Context, time: Instant) {
         if context.is_ready() {
+            self.measure_clock_lead(context);
             context.end_absence();
         }
         let position = Some(context.reader.get_last_position());

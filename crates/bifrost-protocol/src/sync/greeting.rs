@@ -104,6 +104,7 @@ impl Synchronizer {
             for link in context.list_link_ids() {
                 self.send_greeting(context, link);
             }
+            self.measure_clock_lead(context);
         }
     }
 
@@ -126,12 +127,13 @@ impl Synchronizer {
                 first.disk = greeting.disk;
             }
             (first.unix_ms, *received_at) = (greeting.unix_ms, context.now);
-            return;
+            return self.measure_clock_lead(context);
         }
         state.greeting = Some((greeting, context.now));
         if (self.greetings).record_process(state.peer, greeting.process_id) {
             context.send(link, Channel::Control, SyncMessage::DuplicateIdentity);
         }
+        self.measure_clock_lead(context);
     }
 
     pub(super) fn handle_duplicate_report(&mut self, context: &Context, link: LinkId) {
@@ -151,7 +153,22 @@ impl Synchronizer {
         }
     }
 
+    /// Records how far the clock is ahead of more than half of the trusted neighbors' clocks.
+    pub(super) fn measure_clock_lead(&self, context: &mut Context) {
+        let mut offsets_ms = self.list_clock_offsets(context);
+        offsets_ms.sort_unstable();
+        if context.is_ready() && context.catalog.is_accepting_writes() && !offsets_ms.is_empty() {
+            context.record_clock_lead(offsets_ms[(offsets_ms.len() - 1) / 2].max(0) as u64);
+        }
+    }
+
     fn check_clock(&self, context: &Context) -> Option<Warning> {
+        find_clock_skew(self.list_clock_offsets(context))
+            .map(|offset_ms| Warning::ClockSkew { offset_ms })
+    }
+
+    /// Lists this peer's clock minus that of each trusted neighbor.
+    fn list_clock_offsets(&self, context: &Context) -> Vec<i64> {
         let offsets_ms = (self.links.iter())
             .filter(|(link, _)| self.rank_partner(context, **link).1)
             .filter_map(|(_, state)| {
@@ -159,7 +176,7 @@ impl Synchronizer {
                 let elapsed_ms = (context.now - received_at).as_millis() as u64;
                 (context.unix_ms).checked_signed_diff(greeting.unix_ms.saturating_add(elapsed_ms))
             });
-        find_clock_skew(offsets_ms.collect()).map(|offset_ms| Warning::ClockSkew { offset_ms })
+        offsets_ms.collect()
     }
 }
 

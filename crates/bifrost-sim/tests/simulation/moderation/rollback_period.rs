@@ -12,7 +12,7 @@ use super::*;
 const HOUR_MS: i64 = 3_600_000;
 
 /// Returns a rollback of peer `index` whose period begins now.
-pub(super) fn begin_period(simulation: &Simulation, index: usize) -> RollbackRequest {
+fn begin_period(simulation: &Simulation, index: usize) -> RollbackRequest {
     RollbackRequest {
         since_ms: get_unix_ms(simulation),
         ..make_rollback(get_target(simulation, index), false)
@@ -163,4 +163,43 @@ fn earlier_dated_proposal_that_reached_the_queue_in_the_period_is_ambiguous() {
         matches!(result, Err(CommandError::Conflict(_))),
         "{result:?}"
     );
+}
+
+#[test]
+fn rollback_keeps_earlier_edits_after_a_clock_correction_during_a_long_stop() {
+    let mut simulation = start_community(SimulationConfig::with_members(2, 5).with_catalog(3));
+    simulation.set_clock_offset(0, 600_000);
+    submit_chain(&mut simulation, 0, &[(2, "Earlier")]);
+    simulation.run_for(seconds(60));
+    simulation.stop(0);
+    simulation.set_clock_offset(0, 0);
+    submit_chain(&mut simulation, 1, &[(2, "Missed")]);
+    simulation.run_for(seconds(120));
+    let mut request = begin_period(&simulation, 2);
+    submit_chain(&mut simulation, 2, &[(2, "Spam")]);
+    simulation.run_for(seconds(900));
+    simulation.start(0);
+    simulation.run_for(seconds(30));
+    let error = start_rollback(&mut simulation, &request).unwrap_err();
+    assert!(error.to_string().contains("for 2 of the"), "{error}");
+    request.trusts_timestamps = true;
+    start_rollback(&mut simulation, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Earlier", "Missed", "Video 2"]);
+}
+
+#[test]
+fn restart_with_a_clock_that_stays_fast_makes_no_arrival_ambiguous() {
+    let mut simulation = start_community(SimulationConfig::with_members(2, 5).with_catalog(1));
+    simulation.set_clock_offset(0, 600_000);
+    // The forward step counts as an absence, which ends with the next comparison of catalogs.
+    simulation.run_for(seconds(900));
+    let mut request = begin_period(&simulation, 2);
+    request.since_ms += 600_000;
+    submit_chain(&mut simulation, 0, &[(2, "Spam")]);
+    simulation.run_for(seconds(120));
+    simulation.stop(0);
+    simulation.start(0);
+    simulation.run_for(seconds(30));
+    start_rollback(&mut simulation, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Video 0"]);
 }
