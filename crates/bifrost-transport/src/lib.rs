@@ -13,6 +13,7 @@
 //! 4. Call [`Transport::flush`].
 
 mod config;
+mod congestion;
 mod datagram;
 mod fingerprint;
 mod handshake_filter;

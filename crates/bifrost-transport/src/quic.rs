@@ -20,6 +20,7 @@ use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
 use crate::config::MAX_PACKET_BYTES;
+use crate::congestion::LossTolerantCubicConfig;
 use crate::{Config, PublicKey};
 
 /// The DER prefixes of an Ed25519 `SubjectPublicKeyInfo` and PKCS #8 private key (RFC 8410).
@@ -155,7 +156,7 @@ fn build_transport_config() -> TransportConfig {
         .initial_mtu(MAX_PACKET_BYTES as u16)
         .mtu_discovery_config(None)
         .datagram_receive_buffer_size(None)
-        .congestion_controller_factory(Arc::new(congestion));
+        .congestion_controller_factory(Arc::new(LossTolerantCubicConfig(Arc::new(congestion))));
     config
 }
 

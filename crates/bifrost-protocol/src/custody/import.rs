@@ -151,6 +151,7 @@ impl Custody {
             self.retain_edits(context, &edits, &vec![true; edits.len()]);
             self.enqueue_batch(context, &edits);
             if !should_push {
+                context.recheck_uplink();
                 context.push_event(PeerEvent::AdvertisementNeeded);
             }
         }

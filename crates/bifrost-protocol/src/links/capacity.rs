@@ -66,7 +66,7 @@ impl Context {
 
     /// Returns the lower of the measured uplink and the upload cap, if either is known.
     pub(crate) fn get_upload_bytes_per_second(&self) -> Option<u64> {
-        let measured_rate = u64::from(self.get_capacity().uplink_kbps) * 125;
+        let measured_rate = u64::from(self.capacity.uplink.get_bulk_rate_kbps()) * 125;
         (self
             .config
             .upload_bytes_per_second
@@ -134,6 +134,13 @@ impl Context {
         if size_bytes >= MIN_BULK_BYTES {
             self.capacity.bulk_drained_at = self.now + BULK_DRAIN_TIME;
         }
+    }
+
+    /// This peer is about to upload in bulk. All pacing follows the estimate, which can date from
+    /// a much faster link, and what the transport has queued cannot be taken back.
+    pub(crate) fn recheck_uplink(&mut self) {
+        self.capacity.uplink.record_bulk_upload(self.now);
+        self.measure_uplink();
     }
 
     /// Sends a packet train if one is due. A peer that relays nothing needs none.

@@ -36,6 +36,11 @@ const FIRST_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval per packet when there is evidence that the estimate is too high.
 const RECHECK_INTERVAL_PER_PACKET: Duration = Duration::from_secs(5);
 
+/// A longer pause ends a series of bulk uploads.
+const MAX_BULK_UPLOAD_GAP: Duration = Duration::from_secs(30);
+/// Neighbors that report no trains slow a bulk upload only for this many.
+const MAX_AWAITED_TRAIN_COUNT: u32 = 8;
+
 /// The sender's side.
 #[derive(Default)]
 pub(crate) struct UplinkEstimator {
@@ -47,6 +52,9 @@ pub(crate) struct UplinkEstimator {
     last_sample_kbps: u16,
     /// The receiver of the unanswered train, and whether that train has the maximum length.
     pending_train: Option<(LinkId, bool)>,
+    /// Whether a bulk upload awaits the end of the current series.
+    is_unconfirmed: bool,
+    bulk_upload_until: Instant,
     unanswered_count: u32,
     sent_at: Instant,
     due_at: Instant,
@@ -63,6 +71,26 @@ impl UplinkEstimator {
     /// Returns the rate in kilobits per second, or zero if it is unknown.
     pub fn get_rate_kbps(&self) -> u16 {
         self.rate_kbps
+    }
+
+    /// Like [`Self::get_rate_kbps`], but only what the current series has shown while it is awaited.
+    pub fn get_bulk_rate_kbps(&self) -> u16 {
+        match self.is_unconfirmed && self.unanswered_count < MAX_AWAITED_TRAIN_COUNT {
+            true => self
+                .samples_kbps
+                .first()
+                .copied()
+                .unwrap_or(MIN_UPLINK_KBPS),
+            false => self.rate_kbps,
+        }
+    }
+
+    /// The first of consecutive bulk uploads makes a train due, and awaits its series.
+    pub fn record_bulk_upload(&mut self, now: Instant) {
+        if std::mem::replace(&mut self.bulk_upload_until, now + MAX_BULK_UPLOAD_GAP) <= now {
+            (self.is_unconfirmed, self.due_at) = (true, now);
+        }
+        self.request_recheck();
     }
 
     pub fn get_due_time(&self) -> Instant {
@@ -105,7 +133,9 @@ impl UplinkEstimator {
         (self.last_sample_kbps, self.unanswered_count) = (sample_kbps, 0);
         let is_accurate = is_longest || duration >= TARGET_TRAIN_DURATION / 2;
         let is_first_series = self.rate_kbps == 0;
-        self.due_at = match is_accurate && self.add_sample(sample_kbps) {
+        let is_complete = is_accurate && self.add_sample(sample_kbps);
+        self.is_unconfirmed &= !is_complete;
+        self.due_at = match is_complete {
             true if is_first_series && self.rate_kbps < MAX_UPLINK_KBPS / CHANGE_FACTOR => {
                 now + FIRST_REFRESH_INTERVAL
             }

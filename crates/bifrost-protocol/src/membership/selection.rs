@@ -6,13 +6,14 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::{Membership, MembershipTimer};
+use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::links::Link;
 use crate::links::address_book::Entry;
 use crate::links::outbound::{Dial, LinkPurpose, PROBE_TIMEOUT};
 use crate::message::membership::compute_address_digest;
 use crate::token_bucket::TokenBucket;
-use crate::{Context, Output};
+use crate::{Context, Instant, Output};
 
 pub(super) const SELECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// Time for a round of probes to be answered from anywhere, before random links are chosen.
@@ -21,6 +22,7 @@ pub(super) const PROBES_PER_MISSING_LINK: usize = 4;
 /// An answer older than this no longer shows that its sender is online.
 pub(super) const ANSWER_LIFETIME: Duration = Duration::from_secs(8);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const FULL_PEER_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_DIAL_COUNT: usize = 32;
 /// Mean time between replacements of a random link, which keep the overlay mixed.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(600);
@@ -44,6 +46,8 @@ pub(super) struct SearchBudgets {
     pub isolated_probes: TokenBucket,
     pub root_samples: TokenBucket,
     pub far_rounds: TokenBucket,
+    /// The earliest time at which a peer with too few neighbors dials full peers.
+    pub full_peer_dial_at: Instant,
 }
 
 impl Default for SearchBudgets {
@@ -52,6 +56,7 @@ impl Default for SearchBudgets {
             probe_rounds: TokenBucket::new(1.0 / 15.0, 8.0),
             isolated_probes: TokenBucket::new(1.0, 256.0),
             root_samples: TokenBucket::new(1.0 / 120.0, 5.0),
+            full_peer_dial_at: Instant(0),
             far_rounds: TokenBucket::new(1.0 / 60.0, 6.0),
         }
     }
@@ -114,6 +119,9 @@ impl Membership {
         context.send_status_to_all();
         self.dial_near_candidates(context);
         self.dial_random_candidates(context);
+        if !context.dials.is_empty() && now >= self.budgets.full_peer_dial_at {
+            self.budgets.full_peer_dial_at = now + FULL_PEER_DIAL_INTERVAL;
+        }
         self.seek_root_link(context);
         self.seek_far_links(context);
         self.seek_shortcuts(context);
@@ -200,6 +208,9 @@ impl Membership {
     pub(super) fn list_candidates(&self, context: &Context) -> Vec<Candidate> {
         let is_member = context.roles.is_member(&context.peer_id());
         let is_isolated = context.links.is_empty();
+        // Saving an edit takes 3 neighbors, so the seconds until a full peer closes the link are of use.
+        let lacks_neighbors = context.links.len() < REQUIRED_PARTNER_COUNT
+            && context.now >= self.budgets.full_peer_dial_at;
         let convert_entry = |(address, entry): (&SocketAddr, &Entry)| {
             let (_, load) = entry
                 .answer
@@ -209,8 +220,9 @@ impl Membership {
             } else {
                 load.inbound_count.saturating_add(GUEST_SLOT_MARGIN)
             };
-            let has_slot =
-                usize::from(occupied_count) < context.config.overlay.max_inbound_link_count;
+            let has_slot = usize::from(occupied_count)
+                < context.config.overlay.max_inbound_link_count
+                || lacks_neighbors && load.inbound_count < u8::MAX;
             // A link to a neighbor's second address would replace the working one.
             let link = entry.peer.and_then(|peer| context.find_link(&peer));
             let is_available = entry.backoff_until <= context.now

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
-use crate::message::sync::Request;
+use crate::message::sync::{DiskState, Request};
 use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Acceptance, Context, Instant, LinkId};
@@ -21,6 +21,8 @@ use crate::{Acceptance, Context, Instant, LinkId};
 const MAX_RELAY_COUNT: u8 = 4;
 /// Limit on the queued claims of all neighbors (2 MB). Anti-entropy finds dropped ones again.
 const MAX_QUEUED_CLAIM_COUNT: usize = 1 << 16;
+/// Limit on the guests' claims that one recovery from a disk loss takes without a voucher.
+const MAX_RECOVERED_CLAIM_COUNT: usize = 15_000;
 /// The time between two requests of this peer.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Limit on the time for which guests' claims prolong the first `syncing` state of a process.
@@ -103,13 +105,22 @@ impl Synchronizer {
             && (queue.first_claim_at).is_some_and(|time| context.now < time + READINESS_TIMEOUT)
     }
 
-    /// Takes the epoch for the claims that have no voucher, if this peer is a member.
+    /// Ends the claims that have no voucher. A member takes the epoch for them. After a disk loss,
+    /// any peer takes the claims themselves, because it may have shown those generations.
     pub(super) fn vouch_for_open_claims(&mut self, context: &mut Context) {
-        if context.roles.is_member(&context.peer_id()) {
+        let has_lost_disk = context.status.disk == DiskState::Replaced;
+        let mut budget = 0..MAX_RECOVERED_CLAIM_COUNT;
+        if has_lost_disk || context.roles.is_member(&context.peer_id()) {
             let queue = &mut self.claims;
             let batches = std::mem::take(&mut queue.claims).into_iter();
             for (source, claims) in batches.chain(queue.requested.clone()) {
-                self.raise_to_epoch(context, source, &claims);
+                if has_lost_disk {
+                    for (claim, _) in claims.into_iter().zip(&mut budget) {
+                        self.raise_generation(context, claim);
+                    }
+                } else {
+                    self.raise_to_epoch(context, source, &claims);
+                }
             }
         }
     }

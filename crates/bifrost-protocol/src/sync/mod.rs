@@ -132,6 +132,7 @@ struct SyncLink {
     stamps: store_stamps::NeighborStamps,
     absences: absences::AbsenceListing,
     next_request_id: u32,
+    has_timed_out: bool,
     /// Since when the oldest request has been the oldest.
     waiting_since: Instant,
     requests: VecDeque<requests::OutstandingRequest>,
@@ -256,6 +257,7 @@ impl Synchronizer {
             stamps: Default::default(),
             absences: Default::default(),
             next_request_id: 0,
+            has_timed_out: false,
             waiting_since: context.now,
             requests: VecDeque::new(),
         };

@@ -225,9 +225,11 @@ impl Synchronizer {
             .count()
     }
 
-    fn has_ready_member_partner(&self, context: &Context) -> bool {
-        (self.readiness.partners.values())
-            .any(|partner| partner.was_ready && context.roles.is_member(&partner.peer))
+    /// A ready member can lack a generation that this peer showed before it lost its disk.
+    fn can_ignore_guest_claims(&self, context: &Context) -> bool {
+        context.status.disk != DiskState::Replaced
+            && (self.readiness.partners.values())
+                .any(|partner| partner.was_ready && context.roles.is_member(&partner.peer))
     }
 
     /// Starts the timeouts of the neighbor that became ready or, without one, a new search.
@@ -264,9 +266,9 @@ impl Synchronizer {
             && self.has_quorum(context, &self.readiness.list_partners())
             && !self.cold_start.is_waiting
             && !self.is_extended_sync_running(context)
-            && (!self.is_awaiting_voucher(context) || self.has_ready_member_partner(context))
+            && (!self.is_awaiting_voucher(context) || self.can_ignore_guest_claims(context))
         {
-            if !self.has_ready_member_partner(context) {
+            if !self.can_ignore_guest_claims(context) {
                 self.vouch_for_open_claims(context);
             }
             self.start_flushing(context);

@@ -6,10 +6,10 @@ use bifrost_record::encode;
 use bytes::Bytes;
 
 use super::readiness::SOLE_SOURCE_TIMEOUT;
-use super::{SyncTimer, Synchronizer, Timer};
+use super::{SyncLink, SyncTimer, Synchronizer, Timer};
 use crate::message::Message;
 use crate::message::sync::{Request, SyncMessage};
-use crate::{Channel, Context, LinkId};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// Limit on the wait for a link's oldest request: a full response from each of four neighbors
 /// that share 1 Mbit/s.
@@ -35,6 +35,14 @@ pub(super) struct OutstandingRequest {
     id: u32,
     kind: &'static str,
     handler: ResponseHandler,
+}
+
+impl SyncLink {
+    /// Returns whether a request has timed out, or would have without an extended timeout.
+    pub(super) fn has_missed_response(&self, now: Instant) -> bool {
+        self.has_timed_out
+            || !self.requests.is_empty() && now - self.waiting_since > RESPONSE_TIMEOUT
+    }
 }
 
 impl Synchronizer {
@@ -117,6 +125,7 @@ impl Synchronizer {
         if context.now - state.waiting_since < timeout {
             return context.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT / 2);
         }
+        state.has_timed_out = true;
         let requests = std::mem::take(&mut state.requests);
         self.record_response_timeout(context, link);
         self.fail_sync_requests(context, link, requests);

@@ -185,6 +185,7 @@ impl Synchronizer {
                 .is_some_and(|pull| pull.is_catch_up && pull.scope == Scope::Catalog);
         let is_secondary = |link: LinkId| {
             is_parallel
+                && !self.links[&link].has_missed_response(context.now)
                 && self.rank_partner(context, link)
                     >= self.rank_partner(context, id.link).max((true, false))
                 && self.get_link_cost_ms(context, link)

@@ -46,6 +46,8 @@ const MIN_COMPARED_MEMBER_COUNT: usize = 64;
 const FLOOD_COUNTER_STEP: u64 = 256;
 /// What any author adds while it defers a flood: five hours of versions of that video.
 pub(crate) const DEFERRAL_COUNTER_STEP: u64 = 1 << 16;
+/// Limit on the further deferred invites that each multiply a member's step by [`FLOOD_COUNTER_STEP`].
+const MAX_FURTHER_INVITE_COUNT: usize = 2;
 /// The number of tracked signers above which idle signers and flows are dropped.
 const MIN_PRUNE_COUNT: usize = 16;
 
@@ -341,7 +343,15 @@ impl Context {
         let is_own_invite_busy =
             own_rate.is_some_and(|rate| rate.get_load(self.now) == FlowLoad::Busy);
         if !is_own_invite_busy && self.list_deferred_invites().next().is_some() {
-            return DEFERRAL_COUNTER_STEP;
+            // A ring's keys defer the other floods before they notice their own, but never that one.
+            // Endorsers accept no larger step from a guest.
+            let further_invites = self
+                .list_deferred_invites()
+                .skip(1)
+                .take(MAX_FURTHER_INVITE_COUNT);
+            let exponent =
+                further_invites.count() as u32 * u32::from(self.roles.is_member(&self.peer_id()));
+            return DEFERRAL_COUNTER_STEP * FLOOD_COUNTER_STEP.pow(exponent);
         }
         let is_flooded = self.flows.rates.iter().any(|((flow, _), rate)| {
             rate.get_load(self.now) != FlowLoad::Normal && !self.is_own_invite(flow.get_invite())
@@ -350,5 +360,28 @@ impl Context {
             true => FLOOD_COUNTER_STEP,
             false => 1,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Fixture, MEMBER};
+
+    #[test]
+    fn member_that_defers_two_floods_outranks_many_edits_of_keys_that_defer_one() {
+        let context = &mut Fixture::new(MEMBER, ()).context;
+        let steps = [1, 2].map(|number| {
+            (context.flows.deferrals).record_evidence(
+                context.now,
+                InviteId([number; 16]),
+                Duration::ZERO,
+            );
+            context.get_counter_step()
+        });
+        assert!(
+            steps[0] == DEFERRAL_COUNTER_STEP && steps[1] > 100 * steps[0],
+            "{steps:?}"
+        );
     }
 }

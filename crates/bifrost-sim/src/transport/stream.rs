@@ -18,6 +18,11 @@ const MIN_WINDOW: f64 = 2.0;
 const MAX_WINDOW: f64 = 3100.0;
 /// The factor of the window after a loss (CUBIC).
 const WINDOW_REDUCTION: f64 = 0.7;
+/// As in the real transport, a loss keeps the window below this round trip ratio and this loss rate.
+const MAX_ROUND_TRIP_RATIO: f64 = 1.25;
+const MAX_RANDOM_LOSS_RATE: f64 = 0.05;
+/// The loss rate is a moving average over about this many bytes.
+const LOSS_WINDOW_BYTES: f64 = 256.0 * 1024.0;
 /// A packet is lost once a packet with a number this much higher is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
 /// The longest delay of an acknowledgement; every second packet is acknowledged at once.
@@ -63,6 +68,8 @@ pub(super) struct Streams {
     /// The loss of an earlier packet belongs to a congestion event that is already handled.
     recovery_packet_number: u64,
     smoothed_round_trip: Duration,
+    min_round_trip: Duration,
+    loss_rate: f64,
     timeout_count: u32,
     last_sent_at: Instant,
     queued_bytes: usize,
@@ -81,6 +88,8 @@ impl Streams {
             slow_start_threshold: MAX_WINDOW,
             recovery_packet_number: 0,
             smoothed_round_trip: round_trip,
+            min_round_trip: round_trip,
+            loss_rate: 0.0,
             timeout_count: 0,
             last_sent_at: Instant(0),
             queued_bytes: 0,
@@ -204,15 +213,22 @@ impl Streams {
         Some(segment)
     }
 
+    fn update_loss_rate(&mut self, segment: Option<&Segment>, is_lost: bool) {
+        let weight = segment.map_or(0, |segment| segment.size_bytes) as f64 / LOSS_WINDOW_BYTES;
+        self.loss_rate += weight * (f64::from(is_lost) - self.loss_rate);
+    }
+
     fn handle_acknowledgements(&mut self, now: Instant, numbers: &[u64]) {
         let Some(&highest_number) = numbers.iter().max() else {
             return;
         };
         let is_window_limited = self.in_flight.len() as f64 * 2.0 >= self.window;
         for number in numbers {
-            let Some((sent_at, _)) = self.in_flight.remove(number) else {
+            let Some((sent_at, segment)) = self.in_flight.remove(number) else {
                 continue;
             };
+            self.update_loss_rate(segment.as_ref(), false);
+            self.min_round_trip = self.min_round_trip.min(now - sent_at);
             self.smoothed_round_trip = (self.smoothed_round_trip * 7 + (now - sent_at)) / 8;
             if is_window_limited {
                 let is_slow_start = self.window < self.slow_start_threshold;
@@ -231,8 +247,11 @@ impl Streams {
                 || now - oldest.get().0 > self.smoothed_round_trip * 9 / 8)
         {
             let (number, (_, segment)) = oldest.remove_entry();
+            self.update_loss_rate(segment.as_ref(), true);
             self.lost_segments.extend(segment);
-            if number > self.recovery_packet_number {
+            let is_congested = self.loss_rate > MAX_RANDOM_LOSS_RATE
+                || self.smoothed_round_trip > self.min_round_trip.mul_f64(MAX_ROUND_TRIP_RATIO);
+            if is_congested && number > self.recovery_packet_number {
                 self.recovery_packet_number = self.next_packet_number;
                 self.window = MIN_WINDOW.max(self.window * WINDOW_REDUCTION);
                 self.slow_start_threshold = self.window;

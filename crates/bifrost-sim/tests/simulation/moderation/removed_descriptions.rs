@@ -1,4 +1,4 @@
-//! A peer that lost its disk pulls the generation of a description that a rollback removed.
+//! A peer that lost its disk recovers the generations that a rollback has raised.
 
 use bifrost_record::Target;
 
@@ -53,4 +53,26 @@ fn description_by_an_author_that_missed_the_rollback_has_a_higher_version_than_t
         is_next_version_higher(ABSENT_MEMBER),
         "a wiped peer lacks the generation of a removed description"
     );
+}
+
+#[test]
+fn wiped_peer_takes_a_generation_that_only_guests_have() {
+    const OUTDATED_MEMBER: usize = 1;
+    let mut config = SimulationConfig::with_roles(1, 1, 2, 2).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    simulation.stop(OUTDATED_MEMBER);
+    let spam = submit_edit(&mut simulation, VANDAL, 0, "Spam");
+    simulation.wait_until_shown(seconds(5), &spam);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(VANDAL)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(30));
+    let expected = simulation.get_shown(0, spam.video()).unwrap().version();
+    simulation.wipe(0);
+    simulation.start(0);
+    simulation.start(OUTDATED_MEMBER);
+    simulation.wait_until(seconds(120), "readiness", |simulation| {
+        simulation.is_ready(0)
+    });
+    assert!(simulation.get_shown(0, spam.video()).unwrap().version() >= expected);
 }

@@ -50,19 +50,6 @@ fn neighbors_without_links_to_each_other_keep_a_slow_uplink_busy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an import floods an uplink that has become slow")]
-fn import_converges_on_an_uplink_that_has_become_slow() {
-    let mut simulation = start_community(SimulationConfig::with_members(1, 10));
-    // The rows need 180 s.
-    simulation.set_bandwidth(IMPORTER, 200_000);
-    import_batches(&mut simulation, 25);
-    assert!(
-        simulation.run_until(seconds(600), Simulation::is_converged),
-        "known issue: an import floods an uplink that has become slow"
-    );
-}
-
-#[test]
 fn import_on_a_slow_uplink_is_saved_and_reaches_all_neighbors() {
     let mut simulation = Simulation::new(SimulationConfig::with_members(1, 10));
     simulation.set_bandwidth(IMPORTER, 400_000);
@@ -73,4 +60,16 @@ fn import_on_a_slow_uplink_is_saved_and_reaches_all_neighbors() {
     });
     let whole_batch_count = simulation.get_counter(IMPORTER, "custody_requests", "resent_whole");
     assert!(whole_batch_count <= 25, "{whole_batch_count}");
+}
+
+#[test]
+fn import_converges_on_an_uplink_that_has_become_slow() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 10));
+    // The rows need 180 s.
+    simulation.set_bandwidth(IMPORTER, 200_000);
+    import_batches(&mut simulation, 25);
+    assert!(
+        simulation.run_until(seconds(600), Simulation::is_converged),
+        "an import floods an uplink that has become slow"
+    );
 }
