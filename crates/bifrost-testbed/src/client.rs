@@ -375,6 +375,21 @@ impl ApiClient {
     }
 }
 
+/// Returns the items of the member `name` on all pages of `path`, and none for a 404.
+pub(crate) async fn read_pages(client: &ApiClient, path: &str, name: &str) -> Result<Vec<Value>> {
+    let (mut items, mut next_cursor) = (Vec::new(), Some(String::new()));
+    while let Some(cursor) = next_cursor {
+        let path = format!("{path}&limit=200&cursor={cursor}");
+        let mut page = match client.call_json(Method::GET, &path, None).await {
+            Err(error) if has_status(&error, StatusCode::NOT_FOUND) => break,
+            result => result?,
+        };
+        items.extend(Vec::deserialize(page[name].take())?);
+        next_cursor = page["next_cursor"].as_str().map(str::to_owned);
+    }
+    Ok(items)
+}
+
 /// Returns true if `error` is a [`StatusError`] with this `status`.
 pub fn has_status(error: &anyhow::Error, status: StatusCode) -> bool {
     error

@@ -5,13 +5,11 @@ use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use serde::Deserialize;
-use serde_json::Value;
 
 use super::log::{Fact, Version, get_text};
 use super::plan::{OWNER, VIDEO_COUNT, format_video_id};
 use super::{Audit, CONVERGENCE_TIMEOUT, POLL_INTERVAL, checks, revocation};
-use crate::client::{ApiClient, Method, StatusCode, has_status};
+use crate::client::{Method, StatusCode, has_status, read_pages};
 use crate::cluster::poll_until;
 
 impl Audit {
@@ -115,19 +113,4 @@ impl Audit {
             });
         Ok(facts.collect())
     }
-}
-
-/// Returns the items of the member `name` on all pages of `path`, and none for a 404.
-async fn read_pages(client: &ApiClient, path: &str, name: &str) -> Result<Vec<Value>> {
-    let (mut items, mut next_cursor) = (Vec::new(), Some(String::new()));
-    while let Some(cursor) = next_cursor {
-        let path = format!("{path}&limit=200&cursor={cursor}");
-        let mut page = match client.call_json(Method::GET, &path, None).await {
-            Err(error) if has_status(&error, StatusCode::NOT_FOUND) => break,
-            result => result?,
-        };
-        items.extend(Vec::deserialize(page[name].take())?);
-        next_cursor = page["next_cursor"].as_str().map(str::to_owned);
-    }
-    Ok(items)
 }

@@ -3,15 +3,20 @@
 //! A history has no text, so the final audit reduces each video's versions to [`Finding`]s.
 
 use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bifrost_trace::Description;
 use serde::{Deserialize, Serialize};
 
 use super::rank::get_rank;
 use super::{Index, Promise, Verdict};
-use crate::client::{ApiClient, Method};
+use crate::client::{ApiClient, Method, StatusCode, has_status, read_pages};
 use crate::history::Record;
+
+/// Limit on the reads of a video. A reapplication or an endorsement can overlap one.
+const MAX_ATTEMPT_COUNT: usize = 20;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the final audit found out about one edit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +28,10 @@ pub enum Finding {
         outcome: Option<String>,
         relation: Relation,
     },
+    /// The edit has this outcome, but is not in its author's list of that outcome.
+    Unlisted { outcome: String },
+    /// The edit is saved, but a call that the audit needs has failed.
+    Unreadable { error: String },
     Reapplication {
         /// A word that neither its parent nor its original has in that field.
         foreign_word: Option<String>,
@@ -35,9 +44,9 @@ pub enum Finding {
 pub enum Relation {
     /// The winner builds on the edit or on a reapplication of it.
     Ancestor,
-    /// The winner has every word that the edit added or, if it added none, lacks one that it removed.
+    /// The winner has the whole change.
     InText,
-    /// Another edit builds on it or on a concurrent one with its change, or its author
+    /// Another edit builds on it, or removes its change from a concurrent one, or its author
     /// changed the same parent again.
     Succeeded,
     /// No reachable peer has the versions that would tell.
@@ -54,6 +63,10 @@ struct HistoryEntry {
     author: String,
     parent: Option<String>,
     original: Option<String>,
+    #[serde(default)]
+    protected: bool,
+    #[serde(default)]
+    deleted: bool,
     #[serde(flatten)]
     description: Description,
 }
@@ -84,17 +97,22 @@ impl Finding {
 
     /// Returns the rule that covers this finding, and whether it holds. `is_revoked` tells whether
     /// a rollback of the run covers the edit.
-    pub(crate) fn check_rule(&self, is_revoked: bool) -> (&'static str, bool) {
+    pub fn check_rule(&self, is_revoked: bool) -> (&'static str, bool) {
         match self {
             Self::Reapplication { foreign_word } => {
                 ("reapplication_invents_text", foreign_word.is_none())
             }
+            Self::Unlisted { .. } => ("saved_change_not_listed", false),
+            Self::Unreadable { .. } => ("saved_change_unreadable", false),
             Self::Change { outcome, relation } => match (outcome.as_deref(), relation) {
                 (Some("revoked"), _) => ("saved_change_vanished", is_revoked),
                 (Some("waiting" | "conflict" | "rejected"), _)
                 | (Some("changed"), Relation::Succeeded)
                 | (_, Relation::Ancestor | Relation::InText) => ("saved_change_vanished", true),
-                (_, Relation::Unknown) => ("changes_without_history", true),
+                // The winner lacks the change, and a missing version may have removed it.
+                (outcome, Relation::Unknown) => {
+                    ("changes_without_history", outcome == Some("changed"))
+                }
                 _ => ("saved_change_vanished", false),
             },
         }
@@ -102,15 +120,16 @@ impl Finding {
 }
 
 impl Lineage {
-    fn new(winner_id: String, entries: Vec<HistoryEntry>) -> Self {
+    fn new(winner_id: Option<String>, entries: Vec<HistoryEntry>) -> Self {
         let get_id = |entry: &HistoryEntry| {
             (entry.restored_edit_id.clone()).unwrap_or_else(|| entry.edit_id.clone())
         };
-        let winner = entries.iter().find(|entry| entry.edit_id == winner_id);
-        let winner_id = winner.map_or(winner_id, get_id);
+        let winner = entries
+            .iter()
+            .find(|entry| Some(&entry.edit_id) == winner_id.as_ref());
+        let winner_id = winner.map(get_id).or(winner_id);
         let edits = BTreeMap::from_iter(entries.into_iter().map(|entry| (get_id(&entry), entry)));
-        let ancestor_ids =
-            std::iter::successors(Some(winner_id), |id| edits.get(id)?.parent.clone());
+        let ancestor_ids = std::iter::successors(winner_id, |id| edits.get(id)?.parent.clone());
         Self {
             ancestor_ids: ancestor_ids.take(edits.len() + 1).collect(),
             edits,
@@ -128,29 +147,22 @@ impl Lineage {
         if self.ancestor_ids.iter().any(is_attempt) {
             return Relation::Ancestor;
         }
-        let (Some(edit), Some(winner)) =
-            (self.edits.get(id), self.edits.get(&self.ancestor_ids[0]))
-        else {
+        let Some(winner_id) = self.ancestor_ids.first() else {
+            return Relation::Lost;
+        };
+        let (Some(edit), Some(winner)) = (self.edits.get(id), self.edits.get(winner_id)) else {
             return Relation::Unknown;
         };
         let parent = edit.parent.as_ref().map(|id| self.edits.get(id));
-        let [base_words, words] = [parent.flatten(), Some(edit)].map(list_words);
-        let (added_words, removed_words) = (&words - &base_words, &base_words - &words);
-        // Another edit can add a removed word at another position.
-        let has_change = |other: &HistoryEntry| {
-            let other_words = list_words(Some(other));
-            match added_words.is_empty() {
-                true => removed_words.is_empty() || !removed_words.is_subset(&other_words),
-                false => added_words.is_subset(&other_words),
-            }
-        };
+        let has_change = |other: &HistoryEntry| contains_change(parent.flatten(), edit, other);
         let base_rank = parent.flatten().map_or("", |base| get_rank(&base.version));
         let is_equivalent = |id: &String| {
             (self.edits.get(id))
                 .is_some_and(|other| get_rank(&other.version) > base_rank && has_change(other))
         };
         let is_successor = |other: &HistoryEntry| {
-            (other.parent.as_ref()).is_some_and(|id| is_attempt(id) || is_equivalent(id))
+            (other.parent.as_ref())
+                .is_some_and(|id| is_attempt(id) || is_equivalent(id) && !has_change(other))
                 || (&other.author, &other.parent) == (&edit.author, &edit.parent)
                     && get_rank(&other.version) > get_rank(&edit.version)
         };
@@ -181,52 +193,99 @@ impl Lineage {
 }
 
 /// Examines the `saved_edits` of `video`, each an edit id and its author's client, and the video's
-/// reapplications. Returns nothing if the video has no winner, or gets another one meanwhile.
-pub(crate) async fn audit_changes(
+/// reapplications.
+pub async fn audit_changes(
+    video: &str,
+    saved_edits: &[(String, ApiClient)],
+) -> Vec<(String, Finding)> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        if let Ok(findings) = read_findings(video, saved_edits).await
+            && !(findings.iter()).any(|(_, finding)| matches!(finding, Finding::Unlisted { .. }))
+        {
+            return findings;
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    (read_findings(video, saved_edits).await).unwrap_or_else(|error| {
+        let finding = Finding::Unreadable {
+            error: format!("{error:#}"),
+        };
+        Vec::from_iter(
+            saved_edits
+                .iter()
+                .map(|(id, _)| (id.clone(), finding.clone())),
+        )
+    })
+}
+
+/// Fails if the winner changes during the reads.
+async fn read_findings(
     video: &str,
     saved_edits: &[(String, ApiClient)],
 ) -> Result<Vec<(String, Finding)>> {
     let Some((_, client)) = saved_edits.last() else {
         return Ok(Vec::new());
     };
-    let Some(winner) = client.get_video(video).await? else {
-        return Ok(Vec::new());
-    };
-    let mut statuses = Vec::new();
-    for (id, author) in saved_edits
-        .iter()
-        .filter(|(id, _)| *id != winner.id.edit_id)
-    {
+    let winner_id = read_winner_id(client, video).await?;
+    let (mut findings, mut statuses, mut authors) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for (id, author) in (saved_edits.iter()).filter(|(id, _)| Some(id) != winner_id.as_ref()) {
         let path = format!("/v1/edits/{id}?local=true");
-        // An author that lost its disk may lack the edit. Release 0.3.0 reports no outcomes.
-        let status = author.call_json(Method::GET, &path, None).await.ok();
-        statuses.extend((status.filter(|status| status.get("outcome").is_some())).zip(Some(id)));
+        let status = match author.call_json(Method::GET, &path, None).await {
+            // The checks excuse this finding if the author has lost its disk.
+            Err(error) if has_status(&error, StatusCode::NOT_FOUND) => {
+                let error = error.to_string();
+                findings.push((id.clone(), Finding::Unreadable { error }));
+                continue;
+            }
+            result => result?,
+        };
+        if let Some(outcome @ ("waiting" | "conflict" | "rejected")) = status["outcome"].as_str() {
+            let path = format!("/v1/edits?local=true&outcome={outcome}&video={video}");
+            let listed_edits = read_pages(author, &path, "edits").await?;
+            if listed_edits.iter().all(|edit| edit["edit_id"] != **id) {
+                let outcome = outcome.to_owned();
+                findings.push((id.clone(), Finding::Unlisted { outcome }));
+            }
+        }
+        // Release 0.3.0 reports no outcomes.
+        if status.get("outcome").is_some() {
+            statuses.push((id, status));
+            authors.insert(&author.endpoint.url, author);
+        }
     }
-    let (mut entries, mut cursor) = (Vec::new(), (!statuses.is_empty()).then(String::new));
-    while let Some(parameter) = cursor {
-        let path = format!("/v1/videos/{video}/history?limit=1000{parameter}");
-        let mut page = client.call_json(Method::GET, &path, None).await?;
-        entries.extend(Vec::deserialize(page["versions"].take())?);
-        cursor = (page["next_cursor"].as_str()).map(|cursor| format!("&cursor={cursor}"));
+    let mut documents = Vec::from_iter(statuses.iter().map(|(_, status)| status.clone()));
+    let sources = (authors.into_values().map(|author| (author, true)))
+        .chain((!statuses.is_empty()).then_some((client, false)));
+    for (source, is_local) in Vec::from_iter(sources) {
+        let path = format!("/v1/videos/{video}/history?local={is_local}");
+        documents.extend(read_pages(source, &path, "versions").await?);
     }
-    if client
-        .get_video(video)
-        .await?
-        .map(|winner| winner.id)
-        .as_ref()
-        != Some(&winner.id)
-    {
-        return Ok(Vec::new());
-    }
-    let lineage = Lineage::new(winner.id.edit_id, entries);
-    let changes = statuses.iter().map(|(status, id)| {
+    ensure!(
+        read_winner_id(client, video).await? == winner_id,
+        "the winner of {video} still changes"
+    );
+    let entries = documents.iter().map(HistoryEntry::deserialize);
+    let lineage = Lineage::new(winner_id, entries.collect::<Result<_, _>>()?);
+    for (id, status) in statuses {
         let finding = Finding::Change {
             outcome: status["outcome"].as_str().map(str::to_owned),
             relation: lineage.find_relation(id, status["reapplied_as"].as_str()),
         };
-        (String::clone(id), finding)
-    });
-    Ok(changes.chain(lineage.list_reapplications()).collect())
+        findings.push((id.clone(), finding));
+    }
+    findings.extend(lineage.list_reapplications());
+    Ok(findings)
+}
+
+/// Returns the id of the winner of `video`. The reply 404 names it if it is a deletion.
+async fn read_winner_id(client: &ApiClient, video: &str) -> Result<Option<String>> {
+    let request = client.build_request(Method::GET, &format!("/v1/videos/{video}"));
+    let mut response = request.send().await?;
+    if response.status() != StatusCode::NOT_FOUND {
+        response = response.error_for_status()?;
+    }
+    let document: serde_json::Value = response.json().await?;
+    Ok(document["edit_id"].as_str().map(str::to_owned))
 }
 
 pub(super) fn check_changes(index: &Index, verdict: &mut Verdict) {
@@ -248,13 +307,51 @@ pub(super) fn check_changes(index: &Index, verdict: &mut Verdict) {
         verdict.count_check(rule);
         if !is_satisfied {
             let promise = match finding {
-                Finding::Change { .. } => Promise::Durability,
                 Finding::Reapplication { .. } => Promise::Authenticity,
+                _ => Promise::Durability,
             };
             let detail = format!("edit {edit_id} ends with {finding:?}");
             verdict.add_violation(promise, rule, entry.t_us, detail);
         }
     }
+}
+
+/// Returns whether `other` has the whole change from `base` to `edit`.
+fn contains_change(base: Option<&HistoryEntry>, edit: &HistoryEntry, other: &HistoryEntry) -> bool {
+    let versions = [base, Some(edit), Some(other)];
+    let has_property = |get_value: &dyn Fn(&HistoryEntry) -> bool| {
+        let [base, edit, other] = versions.map(|version| version.is_some_and(get_value));
+        edit == base || edit == other
+    };
+    // Another edit can change the neighbors of a change, or add a removed word at another position.
+    let has_text = |get_text: fn(&HistoryEntry) -> &str| {
+        let [base, edit, other] =
+            versions.map(|version| list_trigrams(version.map_or("", get_text)));
+        let (added, removed) = (&edit - &base, &base - &edit);
+        base == edit
+            || !added.is_empty() && added.is_subset(&other)
+            || !removed.is_empty() && removed.is_disjoint(&other)
+    };
+    let [base_words, words, other_words] = versions.map(list_words);
+    (&words - &base_words).is_subset(&other_words)
+        && has_text(|version| &version.description.title)
+        && has_text(|version| &version.description.synopsis)
+        && has_property(&|version| version.protected)
+        && has_property(&|version| version.deleted)
+        && (base.into_iter().chain([edit]))
+            .flat_map(|version| &version.description.tags)
+            .all(|tag| has_property(&|version| version.description.tags.contains(tag)))
+}
+
+/// Lists the triples of consecutive tokens, with empty tokens around `text`. A token is a run of
+/// ASCII letters and digits, or any other character but whitespace.
+fn list_trigrams(text: &str) -> HashSet<[&str; 3]> {
+    let is_separator = |character: char| !character.is_ascii_alphanumeric();
+    let tokens = (text.split_inclusive(is_separator))
+        .flat_map(|part| <[_; 2]>::from(part.split_at(part.find(is_separator).unwrap_or(0))))
+        .filter(|token| !token.trim().is_empty());
+    let tokens = Vec::from_iter([""; 2].into_iter().chain(tokens).chain([""; 2]));
+    tokens.array_windows().copied().collect()
 }
 
 /// Lists the runs of ASCII letters and digits, and each other letter, with the name of the field.
@@ -290,7 +387,7 @@ mod tests {
             });
             HistoryEntry::deserialize(entry).unwrap()
         });
-        Lineage::new(edits[edits.len() - 1].0.to_owned(), entries.collect())
+        Lineage::new(Some(edits[edits.len() - 1].0.to_owned()), entries.collect())
     }
 
     #[test]
@@ -343,6 +440,33 @@ mod tests {
                 ("3", Some("1"), None, winner),
             ]);
             assert_eq!(lineage.find_relation("2", None), expected, "{edit}");
+        }
+    }
+
+    #[test]
+    fn winner_needs_every_part_of_a_change() {
+        for (edit, winner, expected) in [
+            ("a b c d e g h own", "a b c d e f g h own", Relation::Lost),
+            ("a c d e g h", "a c d e f g h", Relation::Lost),
+            ("a c d e f g h", "a c d e f b g h", Relation::InText),
+            (
+                "a own c d e f g h",
+                "a own other d e f g h",
+                Relation::InText,
+            ),
+            ("b a c d e f g h", "a b c d e f g other", Relation::Lost),
+            ("b a c d e f g h", "b a c d e f g other", Relation::InText),
+            ("a, b c d e f g h", "a b c d e f g other", Relation::Lost),
+            ("a, b c d e f g h", "a, b c d e f g other", Relation::InText),
+        ] {
+            let mut lineage = build_lineage(&[
+                ("1", None, None, "a b c d e f g h"),
+                ("2", Some("1"), None, edit),
+                ("3", Some("1"), None, winner),
+            ]);
+            assert_eq!(lineage.find_relation("2", None), expected, "{edit}");
+            lineage.edits.get_mut("2").unwrap().protected = true;
+            assert_eq!(lineage.find_relation("2", None), Relation::Lost, "{edit}");
         }
     }
 

@@ -16,8 +16,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::history::History;
-pub(crate) use changes::audit_changes;
-pub use changes::{Finding, Relation};
+pub use changes::{Finding, Relation, audit_changes};
 pub(crate) use index::Index;
 pub(crate) use rank::get_rank;
 pub use rollback::RollbackSummary;

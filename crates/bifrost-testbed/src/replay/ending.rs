@@ -224,13 +224,11 @@ impl Replay {
                 edits_by_video.entry(video).or_default().push(edit);
             }
         }
-        let audit_video =
-            async |(video, edits): (&String, Vec<_>)| match audit_changes(video, &edits).await {
-                Ok(findings) => (findings.into_iter()).for_each(|(edit_id, finding)| {
-                    self.record(Record::Finding { edit_id, finding })
-                }),
-                Err(error) => self.record_failure(0, "history", &error),
-            };
+        let audit_video = async |(video, edits): (&String, Vec<_>)| {
+            for (edit_id, finding) in audit_changes(video, &edits).await {
+                self.record(Record::Finding { edit_id, finding });
+            }
+        };
         stream::iter(edits_by_video)
             .for_each_concurrent(SETUP_CONCURRENCY, audit_video)
             .await;

@@ -125,7 +125,7 @@ impl Stress {
             let edits = (authors.iter())
                 .map(|(edit_id, &peer)| Ok((edit_id.clone(), self.cluster.get_client(peer)?)));
             let edits: Vec<_> = edits.collect::<Result<_>>()?;
-            for (edit_id, finding) in audit_changes(&video, &edits).await? {
+            for (edit_id, finding) in audit_changes(&video, &edits).await {
                 let peer = authors.get(&edit_id).copied().unwrap_or(OWNER);
                 self.record_fact(peer, self.get_time_us(), Fact::Finding { edit_id, finding });
             }

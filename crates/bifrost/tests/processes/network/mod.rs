@@ -12,6 +12,7 @@ mod recovery;
 mod reputation;
 mod restoration;
 mod revocations;
+mod saved_changes;
 mod small_communities;
 
 use std::time::Duration;
