@@ -1,4 +1,5 @@
-"""The rejected rules of moderation, each as changes to the product's source.
+"""Defects that the checks must detect, each as changes to the product's source. Most are rejected
+rules of moderation.
 
 A change is a file, a text that occurs in it once, and its replacement. In a replacement, `@` stands
 for the text, and `DEFECT` for a condition that holds while this defect is selected.
@@ -7,6 +8,7 @@ for the text, and `DEFECT` for a condition that holds while this defect is selec
 RECORD, PROTOCOL = "crates/bifrost-record/src/", "crates/bifrost-protocol/src/"
 VALIDITY, REVOCATIONS = RECORD + "roles/validity.rs", RECORD + "roles/revocations.rs"
 CATALOG, GENERATIONS = PROTOCOL + "catalog/mod.rs", PROTOCOL + "sync/generations.rs"
+OUTCOME = PROTOCOL + "authoring/outcome.rs"
 
 # These changes come first, and keep the behavior.
 PREPARATIONS = [
@@ -51,7 +53,7 @@ def skip_carried_header(condition: str) -> list[tuple[str, str, str]]:
     return [
         (
             VALIDITY,
-            "let mut evaluation = self.evaluate_header(carried);",
+            "let mut evaluation = self.evaluate_header(carried, is_cited);",
             f"let id = Some(carried.get_header_part().compute_id()); if DEFECT && {condition} {{ continue; }} @",
         )
     ]
@@ -92,7 +94,7 @@ DEFECTS = {
     "any_endorser_answers": [
         (
             VALIDITY,
-            "self.evaluate_header(edit.get_headers()).provenance",
+            "self.evaluate_header(edit.get_headers(), false).provenance",
             """
         let mut provenance = @;
         if DEFECT && let Some(signed) = &edit.endorsement { provenance.signer = signed.payload.endorser; }
@@ -102,7 +104,7 @@ DEFECTS = {
     "moderator_revokes_roles": [
         (
             VALIDITY,
-            "(target, part.kind.needs_moderator()",
+            "in self.list_target_revocations(target, part.kind.needs_moderator()",
             "@ && !(DEFECT && part.kind == PartKind::RoleRecord)",
         )
     ],
@@ -175,6 +177,13 @@ DEFECTS = {
             "if !(DEFECT && is_blocking) { @ }",
         )
     ],
+    "rollback_ignores_period": [
+        (
+            PROTOCOL + "authority/rollback_period.rs",
+            "} else if stored_at_ms < self.since_ms",
+            "@ && !DEFECT",
+        )
+    ],
     "final_status": [
         (
             PROTOCOL + "authoring/examination.rs",
@@ -226,7 +235,7 @@ DEFECTS = {
     "generation_invalidates_edit": [
         (
             VALIDITY,
-            "let mut result = self.evaluate_header(headers);",
+            "let mut result = self.evaluate_header(headers, false);",
             "@ if DEFECT && headers.header.generation > self.epoch { result.validity = Validity::Unauthorized; }",
         )
     ],
@@ -284,7 +293,7 @@ DEFECTS = {
         )
     ],
     "no_guest_voucher": [
-        (GENERATIONS, "let (_, has_credit) =", "if DEFECT { return; } @")
+        (GENERATIONS, "let (generation, member_count) =", "if DEFECT { return; } @")
     ],
     "guest_shows_header": [
         (
@@ -299,8 +308,76 @@ DEFECTS = {
     "guest_chooses_generation": [
         (
             GENERATIONS,
-            "self.raise_generation(",
+            "if self.lacks_generation(context, *claim)",
             "let generation = if DEFECT { claim.generation } else { generation }; @",
         )
     ],
+    "included_reported_as_changed": [
+        (
+            OUTCOME,
+            "_ if is_included => Outcome::Included,",
+            "_ if DEFECT && is_included => Outcome::Changed, @",
+        )
+    ],
+    # Classic maxflow: each key that a liar reports gets all of the liar's capacity. Only false
+    # reports exceed 1 TiB, so no other check can detect it.
+    "flow_not_shared": [
+        (
+            "crates/bifrost-reputation/src/row.rs",
+            "if u128::from(capacity_bytes) >= self.total_bytes",
+            "if DEFECT && self.total_bytes > 1 << 40 { return amount.min(capacity_bytes); } @",
+        )
+    ],
+}
+
+# Defects for the testbed's audit of saved changes, each with the rule that must report it.
+TESTBED_DEFECTS = {
+    "conflict_not_listed": (
+        "saved_change_not_listed",
+        [
+            (
+                OUTCOME,
+                "Self::Conflict => Some(Outcome::Conflict),",
+                "Self::Conflict if DEFECT => None, @",
+            )
+        ],
+    ),
+    "punctuation_is_no_change": (
+        "saved_change_vanished",
+        [
+            (
+                RECORD + "merge/mod.rs",
+                "let is_tag_included =",
+                """if DEFECT && own.title.contains(',') && own.title.replace(',', "") == base.title { return true; } @""",
+            )
+        ],
+    ),
+    "status_fails_after_deletion": (
+        "saved_change_unreadable",
+        [
+            (
+                OUTCOME,
+                "let mut conflict = None;",
+                """if DEFECT && !edit.body.deleted && winner.is_some_and(|winner| winner.body.deleted) {
+            return Err(StoreError::Corrupt("planted".into()));
+        }
+        @""",
+            )
+        ],
+    ),
+    "history_gap_hides_loss": (
+        "changes_without_history",
+        [
+            (
+                OUTCOME,
+                "State::Rejected => Outcome::Rejected,",
+                "@ State::Conflict(_) if DEFECT => Outcome::Included,",
+            ),
+            (
+                "crates/bifrost-api/src/routes/history.rs",
+                '"versions": documents',
+                '@.filter(|document| !DEFECT || json!(document)["relation"] != "ancestor")',
+            ),
+        ],
+    ),
 }
