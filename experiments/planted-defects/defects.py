@@ -54,7 +54,7 @@ def skip_carried_header(condition: str) -> list[tuple[str, str, str]]:
         (
             VALIDITY,
             "let mut evaluation = self.evaluate_header(carried, is_cited);",
-            f"let id = Some(carried.get_header_part().compute_id()); if DEFECT && {condition} {{ continue; }} @",
+            f"let _id = Some(carried.get_header_part().compute_id()); if DEFECT && {condition} {{ continue; }} @",
         )
     ]
 
@@ -146,10 +146,10 @@ DEFECTS = {
     ],
     "ignore_cited_fix": skip_carried_header("carried.header.is_fix()"),
     "ignore_merge_parent": skip_carried_header(
-        "!carried.header.is_fix() && id == headers.header.parent"
+        "!carried.header.is_fix() && _id == headers.header.parent"
     ),
     "ignore_original": skip_carried_header(
-        "id == headers.header.reapplication.map(|value| value.original)"
+        "_id == headers.header.reapplication.map(|value| value.original)"
     ),
     "reapplied_fix_takes_now": [
         (

@@ -6,6 +6,7 @@ defect no longer matches the source, or is not detected."""
 import argparse
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -37,7 +38,9 @@ def plant_defects() -> dict[str, str]:
                 )
                 continue
             condition = f'bifrost_record::is_planted("{name}")'
-            replacement = replacement.replace("@", text).replace("DEFECT", condition)
+            replacement = re.sub(r"\bDEFECT\b", condition, replacement).replace(
+                "@", text
+            )
             sources[path] = source.replace(text, replacement)
     if errors:
         sys.exit("\n".join(errors))
