@@ -94,6 +94,8 @@ fn slow_peers_become_roots_only_once_the_fast_ones_are_gone() {
         (0..8).all(|site| roots.iter().any(|root| root % 8 == site)),
         "a site has none of the roots {roots:?}"
     );
+    // A peer claims no stripe if its region has enough roots, or if its uplink seems too slow.
+    assert!(roots.len() >= 14, "{roots:?}");
 }
 
 #[test]
@@ -126,7 +128,7 @@ fn edit_takes_another_stripe_or_endorser_if_the_nearest_root_withholds_it() {
                 .count()
                 >= 20
         );
-        simulation.wait_until_shown(Duration::from_secs(3), &edit);
+        simulation.wait_until_shown(Duration::from_secs(1), &edit);
         let expected_counter =
             [("pushes", "unconfirmed"), ("routes", "missed_delivery")][author / 24];
         assert_eq!(

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use bifrost_protocol::authoring::{EditFilter, Outcome};
-use bifrost_record::Body;
 
 use super::CheckResult;
 use super::custody::Submission;
@@ -69,7 +68,7 @@ pub(super) fn check_change(
     for successor in ledger.list_video_copies(video) {
         if !missing_changes.is_empty()
             && is_successor(ledger, successor, &copy)
-            && (successor.edit.author() == edit.author()
+            && (successor.edit.author() == edit.author() && !oracle.is_revoked(successor)
                 || ledger
                     .list_oracles()
                     .any(|oracle| oracle.is_valid(successor)))
@@ -79,7 +78,6 @@ pub(super) fn check_change(
             }
         }
     }
-    remove_overridden_changes(ledger, &copy, &mut missing_changes);
 
     let reader = simulation.get_peer(submission.author).get_outcome_reader();
     let report = (reader.get_outcome(edit, shown.as_ref()).ok().flatten())
@@ -99,13 +97,24 @@ pub(super) fn check_change(
         other.edit.author() == edit.author()
             && Some(other.rank) > winner.as_ref().map(|winner| winner.rank)
             && !oracle.is_revoked(other)
+            && !other.is_protected
+            && (reader
+                .get_outcome(&other.edit, shown.as_ref())
+                .ok()
+                .flatten())
+            .is_some_and(|report| report.outcome != Outcome::Rejected)
     });
     let is_true = match report.outcome {
         Outcome::Included | Outcome::Reapplied => is_included,
         // A deletion lacks the words that the edit removed, and still replaces the edit.
         Outcome::Changed => !is_included || words.contains(ABSENCE_WORD) && !edit.body.deleted,
         // Without faults, only an endorsement or a review can be outstanding.
-        Outcome::Waiting if is_postponed || accepted_as.is_some_and(|id| id != attempt_id) => true,
+        Outcome::Waiting
+            if accepted_as.is_some_and(|id| id != attempt_id) && report.reapplied_as.is_none() =>
+        {
+            false
+        }
+        Outcome::Waiting if is_postponed => true,
         Outcome::Waiting => !(ledger.disks[submission.author].list_copies(video))
             .any(|copy| copy.edit.id() == attempt_id && oracle.is_valid(copy)),
         Outcome::Conflict => report.conflict.is_some(),
@@ -131,45 +140,6 @@ pub(super) fn check_change(
         describe()
     );
     Ok(())
-}
-
-/// Removes from `changes` of `copy` what its author changed again in another edit of the same
-/// parent, as a guest does while its first edit is pending.
-fn remove_overridden_changes(
-    ledger: &Ledger,
-    copy: &EditCopy,
-    changes: &mut BTreeSet<(&str, bool)>,
-) {
-    let (edit, disk) = (&copy.edit, ledger.get_disk(copy.edit.author()));
-    let stored_edits = disk.list_copies(edit.video()).map(|other| &other.edit);
-    let earlier_ids = BTreeSet::from_iter(
-        stored_edits
-            .map(|other| other.id())
-            .take_while(|id| *id != edit.id()),
-    );
-    let base =
-        (ledger.get_parent(copy)).map_or_else(Body::absent, |parent| parent.edit.body.clone());
-    for later in disk.list_copies(edit.video()).map(|other| &other.edit) {
-        if (later.author(), later.parent(), later.original())
-            != (edit.author(), edit.parent(), None)
-            || later.id() == edit.id()
-            || earlier_ids.contains(&later.id())
-        {
-            continue;
-        }
-        // The later edit answers for a tag that both remove.
-        changes
-            .retain(|(word, is_added)| *is_added || later.body.tags.iter().any(|tag| tag == word));
-        if later.body.deleted || edit.body.deleted || base.deleted {
-            changes.clear();
-        }
-        let [base_words, words, later_words] = [&base, &edit.body, &later.body]
-            .map(|body| [&*body.title].into_iter().chain(body.synopsis.split(' ')));
-        for ((base_word, word), later_word) in base_words.zip(words).zip(later_words) {
-            changes
-                .retain(|change| later_word == base_word || *change != (truncate_word(word), true));
-        }
-    }
 }
 
 /// Returns whether `other` can have reversed a change of `copy`. An ancestor makes the opposite

@@ -131,7 +131,7 @@ fn get_usage_limit(name: &str, work_us: u64) -> Usage {
     // Each relayed request brings an answer, on the link and the quota of an honest neighbor.
     if name.contains("SourceRoute::Check") || name.contains("SourceRoute::Endorsement::Request") {
         return Usage {
-            work_us: work_us + 60_000,
+            work_us: work_us + 35_000,
             staleness_ms: 30,
             ..limit
         };

@@ -155,3 +155,15 @@ fn allowance_follows_three_times_the_usual_demand() {
         assert_eq!(count_shown(&simulation, "Honest"), edit_count);
     }
 }
+
+#[test]
+fn backlog_of_a_heavy_requester_delays_no_new_edit() {
+    let mut simulation = start_with_ring(8, 0);
+    start_attack(&mut simulation);
+    simulation.run_for(seconds(600));
+    let edit = submit_edit(&mut simulation, RING.start, 0, "After the attack");
+    simulation.run_for(seconds(1));
+    let author = simulation.get_peer(RING.start);
+    let status = author.get_custody_status(&edit.id());
+    assert_eq!(status.unwrap().state, SaveState::Saved);
+}

@@ -413,3 +413,35 @@ fn edit_of_a_new_member_prevails_over_its_pending_one_although_the_clock_was_set
     simulation.run_for(seconds(120));
     assert_eq!(get_title(&simulation, 0, 0), "Second");
 }
+
+#[test]
+fn tag_removal_is_a_conflict_if_a_reapplication_restores_the_tag_after_a_deletion() {
+    let mut simulation = start_community(SimulationConfig::with_members(13, 3).with_catalog(1));
+    simulation.partition(&[vec![0], vec![1, AUTHOR]]);
+    let addition = add_tag(&mut simulation, 1, "mistake");
+    simulation.run_for(seconds(60));
+    simulation.stop(1);
+    let removal = change_body(&mut simulation, AUTHOR, |body| {
+        body.tags.retain(|tag| tag != "mistake")
+    });
+    // This concurrent text lacks the tag too, so the removal needs no reapplication yet.
+    let winner = submit_fix(&mut simulation, 0, 0, "Fixed", false);
+    simulation.heal();
+    simulation.wait_until_shown(seconds(120), &winner);
+    simulation.run_for(seconds(5));
+    let request = EditRequest {
+        protect: Some(false),
+        ..EditRequest::new(make_video(0), Change::Delete)
+    };
+    (simulation.call(0, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(5));
+    simulation.stop(AUTHOR);
+    submit_fix(&mut simulation, 0, 0, "Fixed", false);
+    simulation.start(1);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &addition), Outcome::Reapplied);
+    // The last version that the author examined is the deletion, which replaced no part of its change.
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &removal), Outcome::Conflict);
+}

@@ -291,3 +291,23 @@ fn unchanged_video_is_current_after_a_restart_on_a_full_disk() {
         assert!(fetch_video(&mut simulation, 4, 0).0);
     }
 }
+
+#[test]
+fn wiped_peer_dials_the_members_that_it_needs_beyond_its_link_targets() {
+    let mut config = SimulationConfig::with_members(2, 4).with_catalog(20);
+    config.peer_config.sync.disk_marker = Some(10);
+    config.peers[3].inbound = false;
+    let mut simulation = start_community(config);
+    simulation.wipe(3);
+    simulation.configure(3, |config, _| {
+        config.overlay.outbound_only_near_link_count = 1;
+        config.overlay.outbound_only_random_link_count = 0;
+    });
+    simulation.stop(1);
+    simulation.start(3);
+    simulation.run_for(seconds(30));
+    simulation.start(1);
+    simulation.wait_until(seconds(120), "readiness", |simulation| {
+        simulation.is_ready(3)
+    });
+}
