@@ -172,9 +172,9 @@ DEFECTS = {
     ],
     "unblock_by_date": [
         (
-            PROTOCOL + "authority/rollback_period.rs",
-            "scope.revoked_ids.push(id);",
-            "if !(DEFECT && is_blocking) { @ }",
+            PROTOCOL + "authority/signer.rs",
+            "self.sign_reinstatement(block, Some(until_ms),",
+            "let unblock_number = if DEFECT { 0 } else { unblock_number }; @",
         )
     ],
     "rollback_ignores_period": [
