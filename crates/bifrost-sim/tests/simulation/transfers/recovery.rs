@@ -107,3 +107,33 @@ fn displaced_report_survives_a_lost_message_and_a_restart_of_its_holders() {
     start_holders(&mut simulation);
     assert_eq!(get_logged_bytes(&simulation), 14 * GIGABYTE);
 }
+
+#[test]
+fn guest_recovers_the_largest_report_after_each_of_three_disk_losses() {
+    const GUEST: usize = 8;
+    let mut simulation = Simulation::new(bifrost_sim::SimulationConfig::with_roles(
+        1,
+        1,
+        GUEST - 1,
+        1,
+    ));
+    simulation.wait_until_ready();
+    let transfers = Vec::from_iter((0..2048_u64).map(|index| bifrost_reputation::Transfer {
+        partner: bifrost_record::PeerId(blake3::hash(&index.to_le_bytes()).into()),
+        uploaded_bytes: index % 2 * GIGABYTE,
+        downloaded_bytes: (1 - index % 2) * GIGABYTE,
+    }));
+    for disk_count in 1..=3 {
+        (simulation.call(GUEST, |peer| peer.record_transfers(&transfers))).unwrap();
+        // The relays' budget for guests carries about one such report an hour.
+        simulation.run_for(Duration::from_secs(3600));
+        simulation.wipe(GUEST);
+        simulation.start(GUEST);
+        simulation.run_for(Duration::from_secs(60));
+        let log = simulation.get_peer(GUEST).get_reputation().get_log();
+        assert_eq!(log.iter_pairs().len(), transfers.len());
+        for pair in log.iter_pairs() {
+            assert_eq!(pair.counters.sum_bytes(), disk_count * GIGABYTE);
+        }
+    }
+}
