@@ -253,7 +253,7 @@ impl Custody {
     }
 
     /// Twice the grant's rate, so that a backlog drains while its author keeps editing.
-    fn get_member_custody_rate(&self, context: &Context, author: &PeerId) -> Rate {
+    pub(super) fn get_member_custody_rate(&self, context: &Context, author: &PeerId) -> Rate {
         let rate = (context.roles.get_grant(author)).map_or(GUEST_RATE, |grant| grant.rate);
         Rate {
             per_minute: rate.per_minute.saturating_mul(2).max(GUEST_RATE.per_minute),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, PeerId, Signature, Signed, Validity, VerifiedEdit, decode};
+use bifrost_record::{
+    Edit, EditId, PeerId, Rate, Role, Signature, Signed, Validity, VerifiedEdit, decode,
+};
 
 use super::acknowledgements::{read_custodians, read_next_number, write_batch, write_custodians};
 use super::custodian::FULL_PAUSE;
@@ -20,6 +22,7 @@ use crate::packing::AddressedEdit;
 use crate::requests::Backoff;
 use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
+use crate::token_bucket::{TokenBucket, get_rate_bucket};
 use crate::{Channel, Context, Event, Instant, LinkId};
 
 /// Limit on the batches in memory. Others wait on disk.
@@ -287,9 +290,10 @@ impl Custody {
         signature: Signature,
     ) -> Result<(), Violation> {
         // Only a peer that was asked counts, or a ring could volunteer for every edit.
-        let Some(request) = self.take_request(link, number) else {
+        let Some(request) = self.take_request(context, link, number) else {
             return Ok(());
         };
+        self.charge_bulk_limit(context, link, number, 1.0);
         let batch = &self.outbox.batches[&number];
         let payload = Acknowledgement {
             custodian: request.peer,
@@ -333,7 +337,7 @@ impl Custody {
         number: BatchNumber,
         retry_after_ms: u32,
     ) {
-        let Some(request) = self.take_request(link, number) else {
+        let Some(request) = self.take_request(context, link, number) else {
             return;
         };
         context.metrics.add("custody_requests", "refused", 1);
@@ -362,7 +366,7 @@ impl Custody {
         link: LinkId,
         number: BatchNumber,
     ) {
-        let Some(request) = self.take_request(link, number) else {
+        let Some(request) = self.take_request(context, link, number) else {
             return;
         };
         context.metrics.add("custody_requests", "refused", 1);
@@ -382,7 +386,7 @@ impl Custody {
         number: BatchNumber,
     ) {
         let now = context.now;
-        let Some(request) = self.take_request(link, number) else {
+        let Some(request) = self.take_request(context, link, number) else {
             return;
         };
         let batch = &self.outbox.batches[&number];
@@ -496,10 +500,55 @@ impl Custody {
         }
     }
 
-    fn take_request(&mut self, link: LinkId, number: BatchNumber) -> Option<Request> {
+    fn take_request(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        number: BatchNumber,
+    ) -> Option<Request> {
         let requests = &mut self.outbox.batches.get_mut(&number)?.requests;
         let index = requests.iter().position(|request| request.link == link)?;
-        Some(requests.swap_remove(index))
+        let request = requests.swap_remove(index);
+        // A custodian charges only the requests that it acknowledges.
+        self.charge_bulk_limit(context, link, number, -1.0);
+        Some(request)
+    }
+
+    /// Returns the limit that batch `number` is subject to on `link`, and its cost. A member's bulk
+    /// requests leave a quarter of each custodian's rate to the edits that a user waits for.
+    fn get_bulk_limit(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        number: BatchNumber,
+    ) -> Option<(&mut TokenBucket, f64)> {
+        let batch = self.outbox.batches.get(&number)?;
+        if batch.priority != Priority::Bulk
+            || context.roles.get_role(&context.peer_id()) != Role::Member
+        {
+            return None;
+        }
+        let Rate { per_minute, burst } = self.get_member_custody_rate(context, &context.peer_id());
+        let rate = Rate {
+            per_minute: per_minute / 4 * 3,
+            burst: burst / 4 * 3,
+        };
+        let cost = (batch.ids.len() as f64).min(rate.burst.into());
+        let state = &mut self.get_custody_link(context, link)?.outbound;
+        Some((get_rate_bucket(&mut state.bulk_limit, rate), cost))
+    }
+
+    /// Takes the cost of batch `number` times `factor` from its limit on `link`.
+    fn charge_bulk_limit(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        number: BatchNumber,
+        factor: f64,
+    ) {
+        if let Some((limit, cost)) = self.get_bulk_limit(context, link, number) {
+            limit.take_with_debt(context.now, cost * factor);
+        }
     }
 
     /// Lists the candidates, each with the number of requests that it has yet to answer.
@@ -535,6 +584,12 @@ impl Custody {
         let mut packed_edit = None;
         while let Some(index) = self.choose_custodian(context, number, candidates) {
             let candidate = &mut candidates[index];
+            if let Some((limit, cost)) = self.get_bulk_limit(context, candidate.link, number)
+                && !limit.try_take(context.now, cost)
+            {
+                let wait = limit.get_wait(context.now, cost);
+                return context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), wait);
+            }
             let outbox = &mut self.outbox;
             let Some(batch) = outbox.batches.get_mut(&number) else {
                 return;

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use bifrost_record::{InviteId, PeerId, Role};
+use bifrost_record::{InviteId, PeerId, Rate, Role};
 
 use super::{Custody, REQUIRED_ACKNOWLEDGEMENTS};
 use crate::message::membership::RequestKind;
+use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant, LinkId};
 
 /// After a start, a wake or an outage, a ring can link before any member does. Members count as
@@ -30,6 +31,8 @@ pub(super) struct CandidateState {
     pub deferred_until: Instant,
     /// The time of its first deferral since its last acknowledgement.
     pub deferred_since: Option<Instant>,
+    /// Paces a member's bulk requests.
+    pub bulk_limit: Option<(Rate, TokenBucket)>,
 }
 
 /// A set of keys that one attacker can obtain at the price of one.

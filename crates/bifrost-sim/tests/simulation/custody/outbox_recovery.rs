@@ -116,3 +116,29 @@ fn queued_import_does_not_delay_a_later_edit_after_a_restart() {
     simulation.start(0);
     wait_until_saved(&mut simulation, LONG_TIMEOUT, 0, &edit);
 }
+
+#[test]
+fn recovered_edits_beyond_the_custody_rate_delay_no_new_edit() {
+    const EDIT_COUNT: u64 = 1200;
+    let mut config = SimulationConfig::with_members(6, 4);
+    config.policy.member_rate = bifrost_record::Rate {
+        per_minute: 120,
+        burst: 200,
+    };
+    let mut simulation = start_simulation(config);
+    for number in 0..EDIT_COUNT {
+        submit_edit(&mut simulation, AUTHOR, number);
+        simulation.run_for(Duration::from_millis(500));
+    }
+    simulation.wipe(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.wait_until_ready();
+    for number in EDIT_COUNT..EDIT_COUNT + 60 {
+        simulation.run_for(Duration::from_secs(4));
+        let edit = submit_edit(&mut simulation, AUTHOR, number);
+        wait_until_saved(&mut simulation, Duration::from_secs(1), AUTHOR, &edit);
+    }
+    simulation.wait_until(Duration::from_secs(300), "an empty outbox", |simulation| {
+        !simulation.get_peer(AUTHOR).has_queued_edits()
+    });
+}
