@@ -3,10 +3,11 @@
 **Found by.** A model that fixed the merge, by reading the code.
 
 **Symptom.** A neighbor returned at most 64 edits, and none was asked after the next restart. A resolved conflict was listed again once its text was replaced.
+Proposals and unendorsed edits were not returned.
 
-**Cause.** The answer was one message, and the disk loss was remembered only in memory.
+**Cause.** The answer was one message with only valid edits, and the disk loss was remembered only in memory.
 
-**Fix.** Answers have pages, which changes the message, and the number of neighbors still to ask is stored. A returned edit is settled if an ancestor
+**Fix.** Answers include those edits and have pages, which changes the message, and the number of neighbors still to ask is stored. A returned edit is settled if an ancestor
 of the winner made its change. A dismissal publishes nothing, so no other peer can return it; such a conflict is still listed again.
 
 **Test.** `merging/disk_loss.rs`.

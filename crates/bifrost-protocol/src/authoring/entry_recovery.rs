@@ -1,10 +1,11 @@
 //! Creates the entries of own edits again after a crash, a disk loss or corruption has lost them.
 
-use bifrost_record::{Authority, VerifiedEdit};
+use bifrost_record::{Authority, Validity, VerifiedEdit};
 
 use super::Authoring;
 use super::table::{EditFilter, Entry, MergeRecord, State, list_index};
 use crate::Context;
+use crate::events::PeerEvent;
 use crate::store::{StoreError, StoreReader};
 
 /// Lists the listed own edits whose entry is corrupt or missing.
@@ -46,6 +47,10 @@ impl Authoring {
         };
         context.write(record.to_write(edit.key(), &edit.id()));
         self.recover_entry(context, edit);
+        if context.roles.check_edit(edit) == Validity::Proposal {
+            // A moderator answers the offer with its decision, if there is one.
+            context.push_event(PeerEvent::AdmissionNeeded(edit.clone()));
+        }
     }
 
     /// Follows the own winners without an entry like imported ones, which get one if they lose.

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use bifrost_record::{Edit, EditId, PeerId, RoleTable, VideoKey};
+use bifrost_record::{Edit, EditId, PeerId, RoleTable, Validity, VideoKey};
 
 use super::archive::{collect_batch, verify_batch};
 use super::{Custody, CustodyMessage, check_batch_length};
@@ -58,8 +58,8 @@ impl Default for RecallLinkState {
     }
 }
 
-/// Lists valid edits of `author`, and returns the cursor of the next page. The pages have all edits
-/// from which the winner is not known to descend, and each has the newest others of its videos.
+/// Lists the valid, pending and proposed edits of `author`, and returns the cursor of the next page.
+/// The pages have all from which the winner is not known to descend, and the newest others.
 fn list_authors_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
@@ -83,9 +83,7 @@ fn list_authors_edits(
                 ancestor_id = Some(version.rank.id);
             } else if (header.author, header.reapplication) == (author, None)
                 && ancestor_id != Some(version.rank.id)
-                && roles
-                    .check_headers(version.get_headers())
-                    .is_valid_if_stored()
+                && roles.check_headers(version.get_headers()) >= Validity::Proposal
             {
                 own_ranks.push(version.rank);
             }
@@ -229,7 +227,7 @@ impl Custody {
         verify_batch(context, link, edits, move |_, context, edits| {
             for edit in edits {
                 if edit.author() == context.peer_id()
-                    && context.roles.check_edit(&edit).is_valid_if_stored()
+                    && context.roles.check_edit(&edit) >= Validity::Proposal
                     && context.catalog.is_accepting_writes()
                     && !matches!(context.reader.get_edit(&edit.id()), Ok(Some(_)))
                 {

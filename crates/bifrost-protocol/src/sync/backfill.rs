@@ -4,11 +4,11 @@
 //! neighbors for each missing ancestor of a new winner. So does a peer whose user watches anything.
 //! It asks for all videos, so its requests do not reveal what is watched.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::EditId;
+use bifrost_record::{EditId, VideoKey};
 
 use super::backfill_retries::BackfillRetries;
 use super::{SyncTimer, Synchronizer, Timer};
@@ -57,29 +57,41 @@ fn find_gaps(
     examined_ms: u64,
 ) -> Result<Option<(u64, Vec<EditId>)>, StoreError> {
     let changes = reader.list_changes(cursor, PAGE_LENGTH)?;
-    let mut ids = Vec::new();
-    for change in &changes {
-        let (mut parent_ids, mut version_count) = (BTreeSet::new(), 0);
-        // An unreadable winner is listed again after its repair.
-        let _ = reader.visit_versions(change.winner.key, &mut |version| {
-            version_count += 1;
-            if version.kind == VersionKind::Retained
-                || version_count > MIN_EXAMINED_COUNT && version.stored_at_ms < examined_ms
-            {
-                return ControlFlow::Break(());
-            }
-            parent_ids.extend(
-                (version.header.payload.parent).filter(|_| version.stored_at_ms >= since_ms),
-            );
-            ControlFlow::Continue(())
-        });
-        ids.extend(
-            parent_ids
-                .into_iter()
-                .filter(|id| reader.get_edit(id) == Ok(None)),
-        );
+    let ids = (changes.iter())
+        .flat_map(|change| list_missing_parents(reader, change.winner.key, since_ms, examined_ms));
+    Ok(changes.last().map(|last| (last.position, ids.collect())))
+}
+
+/// Returns the ids of [`find_gaps`] for the video `key`. A retained edit may never have been valid,
+/// so it counts only as an ancestor of another version.
+fn list_missing_parents(
+    reader: &dyn StoreReader,
+    key: VideoKey,
+    since_ms: u64,
+    examined_ms: u64,
+) -> Vec<EditId> {
+    let (mut parent_ids, mut retained_parents, mut version_count) =
+        (BTreeSet::new(), BTreeMap::new(), 0);
+    // An unreadable winner is listed again after its repair.
+    let _ = reader.visit_versions(key, &mut |version| {
+        version_count += 1;
+        let parent_id =
+            (version.header.payload.parent).filter(|_| version.stored_at_ms >= since_ms);
+        if version.kind == VersionKind::Retained {
+            retained_parents.insert(version.rank.id, parent_id);
+        } else if version_count > MIN_EXAMINED_COUNT && version.stored_at_ms < examined_ms {
+            return ControlFlow::Break(());
+        } else {
+            parent_ids.extend(parent_id);
+        }
+        ControlFlow::Continue(())
+    });
+    let mut missing_ids = BTreeSet::new();
+    while let Some(id) = parent_ids.pop_first() {
+        parent_ids.extend(retained_parents.remove(&id).flatten());
+        missing_ids.extend((reader.get_edit(&id) == Ok(None)).then_some(id));
     }
-    Ok(changes.last().map(|last| (last.position, ids)))
+    Vec::from_iter(missing_ids)
 }
 
 /// Returns the `since_ms` of [`find_gaps`], or `None` if this peer fetches no ancestors.
@@ -248,5 +260,23 @@ impl Synchronizer {
 
     fn write_backfill_cursor(&mut self, context: &mut Context, position: u64) {
         CURSORS.write_value(context, CURSOR_KEY, &position);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Fixture, OWNER, VIDEO};
+    use crate::store::Write;
+
+    #[test]
+    fn gap_below_a_retained_parent_is_found() {
+        let mut fixture = Fixture::new(OWNER, ());
+        let missing = fixture.sign_edit(OWNER, None, "Missing");
+        let edit = fixture.sign_edit(OWNER, Some(&missing), "Retained");
+        fixture.add_winner(OWNER, Some(&edit), "Winner");
+        fixture.context.write(Write::Retain { edit });
+        let ids = list_missing_parents(&*fixture.context.reader, VIDEO.compute_key(), 0, 0);
+        assert_eq!(ids, [missing.id()]);
     }
 }

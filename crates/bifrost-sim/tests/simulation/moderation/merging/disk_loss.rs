@@ -70,3 +70,32 @@ fn resolved_conflict_is_not_listed_after_a_disk_loss() {
     replace_authors_disk(&mut simulation);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
+
+#[test]
+fn unendorsed_conflict_and_rejected_proposal_are_listed_after_a_disk_loss() {
+    let mut config = SimulationConfig::with_roles(4, 1, 4, 4).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let (mut simulation, guest) = (start_community(config), 5);
+    simulation.partition(&[(0..guest).collect(), (guest..9).collect()]);
+    let edit = set_title(&mut simulation, guest, "Left");
+    simulation.run_for(seconds(120));
+    set_title(&mut simulation, 1, "Right");
+    heal_partition(&mut simulation);
+    submit_fix(&mut simulation, 0, 0, "Fixed", true);
+    simulation.run_for(seconds(2));
+    let proposal = add_tag(&mut simulation, guest, "noir");
+    simulation.run_for(seconds(60));
+    (simulation.call(0, |peer| peer.decide_review(&proposal.id(), false, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    simulation.wipe(guest);
+    simulation.start(guest);
+    simulation.run_for(seconds(300));
+    assert_eq!(
+        [EditFilter::Conflict, EditFilter::Rejected].map(|filter| list_own_ids(
+            &simulation,
+            guest,
+            filter
+        )),
+        [[edit.id()], [proposal.id()]]
+    );
+}
