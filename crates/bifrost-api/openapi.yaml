@@ -171,6 +171,27 @@ paths:
                         parent_version: { anyOf: [{ $ref: "#/components/schemas/Version" }, { type: "null" }] }
                   next_before: &optional_count { type: [integer, "null"] }
         default: *problem
+  /v1/changes/removals:
+    get:
+      summary: The videos that a revocation has left without a version, by position; a page may be empty although next_after is set
+      parameters: [*local, *limit, { name: after, in: query, description: "A position of /v1/changes, or next_after of the previous page", schema: *count }]
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  removals:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        position: *count
+                        video_id: { type: [string, "null"], description: "Null if this peer has pruned the revoked versions; then read your videos again" }
+                  next_after: *optional_count
+        default: *problem
   /v1/edits:
     get:
       summary: The edits of this peer's user, newest first; an imported edit is listed only once it has lost

@@ -11,6 +11,7 @@ mod gate;
 mod guard;
 mod limits;
 mod lineage;
+mod listed_ids;
 mod local_list;
 mod nickname;
 mod problem;

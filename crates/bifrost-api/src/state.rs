@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::listed_ids::ListedIds;
 use crate::problem::{ApiResult, Problem};
 
 /// How long a call waits for the replacement of a revoked winner, and how often it checks.
@@ -34,6 +35,7 @@ pub(crate) struct Reply<T>(oneshot::Sender<T>);
 
 struct SharedState {
     scanner: Arc<tokio::sync::Mutex<VersionScanner>>,
+    listed_ids: ListedIds,
     node: NodeHandle,
     token: String,
     /// The [`Instant`] until which the peer counts as ready without being asked.
@@ -44,6 +46,7 @@ impl ApiState {
     pub fn new(node: NodeHandle, token: String) -> Self {
         Self(Arc::new(SharedState {
             scanner: Arc::new(node.get_reader().create_scanner().into()),
+            listed_ids: ListedIds::default(),
             node,
             token,
             ready_lease_end: AtomicU64::new(0),
@@ -57,6 +60,10 @@ impl ApiState {
     /// Waits for exclusive use of the log's scanner, so that scans occupy one blocking thread at most.
     pub async fn lock_scanner(&self) -> tokio::sync::OwnedMutexGuard<VersionScanner> {
         self.0.scanner.clone().lock_owned().await
+    }
+
+    pub fn get_listed_ids(&self) -> &ListedIds {
+        &self.0.listed_ids
     }
 
     pub fn get_token(&self) -> &str {

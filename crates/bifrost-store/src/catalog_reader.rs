@@ -7,6 +7,7 @@ use bifrost_catalog::principal_scan::list_affected_videos;
 use bifrost_catalog::store::{MetadataEntry, Principal, StoreError, Table};
 use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
 
+use crate::database::is_absence;
 use crate::disk_limit::{DiskUsage, measure_disk_usage};
 use crate::search::{SearchError, SearchPage, prepare_search, search_winners};
 use crate::staging::Shared;
@@ -30,6 +31,15 @@ pub struct StoredEdit {
     pub position: u64,
     /// This peer's clock, in Unix milliseconds.
     pub stored_at_ms: u64,
+}
+
+/// The result of [`CatalogReader::list_removals`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RemovalPage {
+    /// Each position, and its video unless all of the video's revoked versions are pruned.
+    pub removals: Vec<(u64, Option<VideoId>)>,
+    /// The `after_position` of the next page.
+    pub next_position: Option<u64>,
 }
 
 /// Totals over the durable winners.
@@ -165,6 +175,30 @@ impl CatalogReader {
             }
         }
         Err(StoreError::Revoked)
+    }
+
+    /// Reads the first `limit` changes above `after_position`, and lists those that left a video
+    /// without a version.
+    pub fn list_removals(
+        &self,
+        after_position: u64,
+        limit: usize,
+    ) -> Result<RemovalPage, StoreError> {
+        let database = &self.shared.database;
+        let changes = database.list_changes(after_position, limit)?;
+        let mut removals = Vec::new();
+        for change in changes.iter().filter(|change| is_absence(change)) {
+            let versions = database.list_versions(change.winner.key, 1, VerifiedEdit::id)?;
+            removals.push((
+                change.position,
+                versions.first().map(|stored| stored.edit.video()),
+            ));
+        }
+        let last_change = changes.last().filter(|_| changes.len() == limit);
+        Ok(RemovalPage {
+            removals,
+            next_position: last_change.map(|change| change.position),
+        })
     }
 
     /// Returns the winners that contain all words of `query`, best first, without deleted ones.

@@ -47,7 +47,7 @@ use std::sync::Arc;
 use bifrost_catalog::store::WriteSequence;
 use bifrost_record::CommunityId;
 
-pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};
+pub use catalog_reader::{CatalogReader, CatalogSummary, RemovalPage, StoreMetrics, StoredEdit};
 pub use disk_limit::DiskUsage;
 pub use disk_marker::{read_disk_marker, rotate_sentinel};
 pub use error::{FlushError, OpenError};

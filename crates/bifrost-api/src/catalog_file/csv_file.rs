@@ -33,6 +33,8 @@ struct Header {
     next_line: u64,
     /// Whether lines end in CR or CRLF.
     has_carriage_return: bool,
+    /// The number of cells in the first row below the header.
+    first_row_width: Option<usize>,
 }
 
 /// Fails once a row is too long, because the parser would buffer any length.
@@ -130,7 +132,7 @@ pub(super) fn read_rows(
                 )
             })?;
             file_reader.add_ignored_names(header.indexes.list_ignored_names(&names));
-            header.names = names;
+            (header.names, header.first_row_width) = (names, None);
             raw_bytes.borrow_mut().drain(..raw_length);
             continue;
         }
@@ -199,6 +201,7 @@ fn find_header(input: &mut impl BufRead) -> Result<(Header, Vec<u8>), FileError>
                     names,
                     next_line: line + 1,
                     has_carriage_return: bytes.contains(&b'\r'),
+                    first_row_width: None,
                 };
                 return Ok((header, remainder));
             }
@@ -255,7 +258,7 @@ impl Header {
     }
 
     /// Returns `None` for an empty row. `raw_row` is given if cells can be quoted.
-    fn parse_record(&self, record: &ByteRecord, raw_row: Option<&[u8]>) -> Option<ParsedRow> {
+    fn parse_record(&mut self, record: &ByteRecord, raw_row: Option<&[u8]>) -> Option<ParsedRow> {
         let Ok(cells) = record
             .iter()
             .map(str::from_utf8)
@@ -265,11 +268,23 @@ impl Header {
         };
         let is_empty = cells.iter().all(|cell| cell.trim().is_empty());
         (!is_empty).then(|| {
+            self.first_row_width.get_or_insert(cells.len());
             raw_row.map_or(Ok(()), |raw_row| {
                 check_quoting(raw_row, &cells, self.delimiter)
             })?;
             self.parse_cells(&cells)
         })
+    }
+
+    /// Returns whether a row that is wider than the header differs from one that merely ends in a
+    /// delimiter: it is also wider than the first row, or a space follows only some of its delimiters.
+    fn has_split_cell(&self, cells: &[&str]) -> bool {
+        let has_cell = |has_space: bool| {
+            (cells.iter().skip(1))
+                .any(|cell| !cell.trim().is_empty() && cell.starts_with(' ') == has_space)
+        };
+        cells.len() > self.names.len()
+            && (Some(cells.len()) > self.first_row_width || has_cell(true) && has_cell(false))
     }
 
     fn parse_cells(&self, cells: &[&str]) -> ParsedRow {
@@ -286,6 +301,7 @@ impl Header {
             .iter()
             .skip(named_count)
             .any(|cell| !cell.trim().is_empty())
+            || self.has_split_cell(cells)
         {
             return Err(format!(
                 "the row has more cells than the header's {named_count}; a cell that contains \

@@ -260,6 +260,27 @@ fn formula_after_an_invisible_character_is_marked_as_text() {
     }
 }
 
+#[test]
+fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
+    for (rows, expected) in [
+        (vec!["Paris, Texas,drama,"], vec![false]),
+        (vec!["Tide,sea,", "1,000 Years,drama,"], vec![true, false]),
+        (
+            vec!["Tide,sea,Night,", " Tide, sea, Night, ", "Tide,sea,"],
+            vec![true; 3],
+        ),
+    ] {
+        let lines = String::from_iter(rows.iter().map(|row| format!("{ID},{row}\n")));
+        let text = format!("video_id,title,tags,synopsis\n{lines}");
+        let results = read_all(Format::Csv, text.as_bytes()).unwrap();
+        assert_eq!(
+            Vec::from_iter(results.iter().map(|(_, row)| row.is_ok())),
+            expected,
+            "{rows:?}"
+        );
+    }
+}
+
 const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\](){}\\\\\r\n\taé]{0,6}";
 
 proptest! {

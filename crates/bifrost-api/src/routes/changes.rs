@@ -20,7 +20,9 @@ use crate::state::ApiState;
 const MAX_SCAN_PAGE_COUNT: usize = 16;
 
 pub(super) fn create_router() -> Router<ApiState> {
-    Router::new().route("/v1/changes", get(list_changes))
+    Router::new()
+        .route("/v1/changes", get(list_changes))
+        .route("/v1/changes/removals", get(list_removals))
 }
 
 #[derive(Default, Deserialize)]
@@ -83,6 +85,23 @@ async fn list_changes(
             read_changes(reader, scanner.as_deref(), &query, page.get_limit()).map(Json)
         })
         .await
+}
+
+async fn list_removals(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+    Query(query): Query<ChangeQuery>,
+    _: Readable,
+) -> ApiResult<Json<Value>> {
+    let page = state
+        .read_blocking(move |reader| reader.list_removals(query.after, page.get_limit()))
+        .await?;
+    let removals = Vec::from_iter(page.removals.into_iter().map(|(position, video)| {
+        json!({ "position": position, "video_id": video.map(|video| video.to_string()) })
+    }));
+    Ok(Json(
+        json!({ "removals": removals, "next_after": page.next_position }),
+    ))
 }
 
 fn parse_authors(text: &str) -> ApiResult<BTreeSet<PeerId>> {

@@ -110,13 +110,20 @@ pub(super) async fn fetch_edit(
 ) -> ApiResult<Option<VerifiedEdit>> {
     match state.get_reader().get_edit(&id) {
         Ok(None) | Err(StoreError::Corrupt(_)) if !is_local => {
-            retry_lookup(|| {
+            // A history also lists restorations that no peer stores.
+            let restoration = state.get_listed_ids().find_restoration(id);
+            let id = restoration.map_or(id, |ids| ids.edit_id);
+            let edit = retry_lookup(|| {
                 state.call_deferred(move |peer, reply| match peer.has_lookup_slot() {
                     true => peer.fetch_version(id, |_, edit| reply.send(Some(edit))),
                     false => reply.send(None),
                 })
             })
-            .await
+            .await?;
+            Ok(match restoration {
+                Some(ids) => edit.map(|edit| edit.with_generation(ids.generation)),
+                None => edit,
+            })
         }
         result => Ok(result?),
     }

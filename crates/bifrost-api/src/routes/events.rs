@@ -30,7 +30,11 @@ struct Subscription {
 }
 
 impl Subscription {
-    async fn receive_event(&mut self) -> Option<sse::Event> {
+    /// `fetch_readiness` asks the peer, and gives `None` if that has stopped.
+    async fn receive_event<F: Future<Output = Option<bool>>>(
+        &mut self,
+        fetch_readiness: impl Fn() -> F,
+    ) -> Option<sse::Event> {
         loop {
             if self.is_ready && self.missed_count > 0 {
                 let count = std::mem::take(&mut self.missed_count);
@@ -43,8 +47,13 @@ impl Subscription {
             let event = match self.receiver.recv().await {
                 Ok(event) => event,
                 Err(RecvError::Lagged(count)) => {
-                    // The missed events may include `ready`.
-                    (self.is_ready, self.missed_count) = (true, self.missed_count + count);
+                    // The missed events may include a change of the state, so only the peer knows it.
+                    self.missed_count += count + self.receiver.len() as u64;
+                    self.receiver = self.receiver.resubscribe();
+                    let was_ready = std::mem::replace(&mut self.is_ready, fetch_readiness().await?);
+                    if self.is_ready && !was_ready {
+                        return convert_event(&Event::Ready);
+                    }
                     continue;
                 }
                 Err(RecvError::Closed) => return None,
@@ -77,8 +86,15 @@ async fn stream_events(State(state): State<ApiState>) -> ApiResult<impl IntoResp
         deferred_events: VecDeque::new(),
         missed_count: 0,
     };
-    let events = stream::unfold(subscription, |mut subscription| async {
-        Some((subscription.receive_event().await?, subscription))
+    let events = stream::unfold(subscription, move |mut subscription| {
+        let state = state.clone();
+        async move {
+            let fetch_readiness = || async { state.call(|peer| peer.is_ready()).await.ok() };
+            Some((
+                subscription.receive_event(fetch_readiness).await?,
+                subscription,
+            ))
+        }
     });
     // The first comment tells the client that it misses nothing from here on.
     let greeting = stream::iter([sse::Event::default().comment("subscribed")]);
@@ -125,4 +141,41 @@ fn convert_event(event: &Event) -> Option<sse::Event> {
 
 fn create_event(name: &str, data: serde_json::Value) -> sse::Event {
     sse::Event::default().event(name).data(data.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn ready_is_the_first_event_after_a_lag_during_a_catch_up() {
+        for has_missed_ready in [false, true] {
+            let (sender, receiver) = tokio::sync::broadcast::channel(2);
+            let mut subscription = Subscription {
+                receiver,
+                is_ready: false,
+                deferred_events: VecDeque::new(),
+                missed_count: 0,
+            };
+            for generation in 1..5 {
+                let video = bifrost_record::VideoId::V2([1; 32]);
+                sender.send(Event::Removed { video, generation }).unwrap();
+            }
+            let receive_event = subscription.receive_event(|| async { Some(has_missed_ready) });
+            let send_ready = async {
+                tokio::task::yield_now().await;
+                sender
+                    .send(if has_missed_ready {
+                        Event::RolesChanged
+                    } else {
+                        Event::Ready
+                    })
+                    .unwrap();
+            };
+            let (event, ()) = tokio::join!(receive_event, send_ready);
+            assert!(format!("{event:?}").contains("event: ready"), "{event:?}");
+            let event = subscription.receive_event(|| async { Some(true) }).await;
+            assert!(format!("{event:?}").contains("event: lagged"), "{event:?}");
+        }
+    }
 }

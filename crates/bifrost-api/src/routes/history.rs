@@ -168,6 +168,7 @@ async fn list_history(
     }
     let (roles, outcomes) =
         (state.call(|peer| (peer.get_roles().clone(), peer.get_outcome_reader()))).await?;
+    let reply_state = state.clone();
     let create_reply = move |reader: &bifrost_store::CatalogReader| {
         // A restoration can be stored long after the edit beside which it is listed.
         let is_restored = winner.as_ref().is_none_or(|winner| winner.generation() > 0);
@@ -225,6 +226,7 @@ async fn list_history(
             Reverse((*relation == Relation::Current, version.version()))
         });
         let documents = entries.iter().map(|(version, relation)| {
+            reply_state.get_listed_ids().record_version(version);
             let stored = stored_versions.get(&version.version_id());
             let revocation_id = find_revocation(version, &known_versions, &roles);
             HistoryDocument {

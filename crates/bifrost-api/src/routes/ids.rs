@@ -197,6 +197,10 @@ async fn resolve_prefix(
     if !set.is_collision_free() && !is_local {
         state.wait_until_ready().await?;
     }
+    for ids in state.get_listed_ids().lock_versions().iter() {
+        set.add_id(IdKind::Edit, &ids.version_id.0);
+        set.add_keys(ids.endorser.into_iter().chain([ids.author]));
+    }
     let search = state.call(move |peer| {
         set.search_peer(peer)
             .map(|()| (set, peer.get_roles().clone()))

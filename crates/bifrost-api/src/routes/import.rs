@@ -8,6 +8,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::hash::BuildHasher;
 use std::io::Read;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -128,19 +130,24 @@ async fn import_catalog(
         };
         (result, file_reader.ignored_names)
     });
-    let mut results = stream::poll_fn(move |context| receiver.poll_recv(context))
-        .map(|chunk| import_chunk(&state, &query, chunk))
+    // After a failure the running chunks stop, and report the rows that they have published.
+    let has_failed = &AtomicBool::new(false);
+    let chunks = stream::poll_fn(move |context| match has_failed.load(Ordering::Relaxed) {
+        true => Poll::Ready(None),
+        false => receiver.poll_recv(context),
+    });
+    let mut results = chunks
+        .map(|chunk| import_chunk(&state, &query, chunk, has_failed))
         .buffered(CONCURRENT_CHUNK_COUNT);
     let mut report = ImportReport {
         dry_run: query.dry_run,
         ..ImportReport::default()
     };
     let mut import_result = Ok(());
-    while import_result.is_ok()
-        && let Some((outcomes, result)) = results.next().await
-    {
+    while let Some((outcomes, result)) = results.next().await {
         report.add_outcomes(outcomes);
-        import_result = result;
+        import_result = import_result.and(result);
+        has_failed.store(import_result.is_err(), Ordering::Relaxed);
     }
     drop(results);
     let parse_result;
@@ -198,6 +205,7 @@ async fn import_chunk(
     state: &ApiState,
     query: &ImportQuery,
     chunk: Chunk,
+    has_failed: &AtomicBool,
 ) -> (Vec<(u64, ImportOutcome)>, ApiResult<()>) {
     let mut row_outcomes = Vec::new();
     let result = import_rows(
@@ -208,6 +216,7 @@ async fn import_chunk(
             should_overwrite: query.overwrite,
             is_dry_run: query.dry_run,
         },
+        has_failed,
         &mut row_outcomes,
     )
     .await;
@@ -222,10 +231,11 @@ async fn import_rows(
     state: &ApiState,
     rows: Arc<[ImportRow]>,
     options: ImportOptions,
+    has_failed: &AtomicBool,
     outcomes: &mut Vec<ImportOutcome>,
 ) -> ApiResult<()> {
     let mut progressed_at = Instant::now();
-    while outcomes.len() < rows.len() {
+    while outcomes.len() < rows.len() && !has_failed.load(Ordering::Relaxed) {
         let (rows, first_index) = (rows.clone(), outcomes.len());
         let import = state.call_deferred(move |peer, reply| {
             peer.import_rows(rows, first_index, options, |_, result| reply.send(result));

@@ -123,8 +123,19 @@ impl TextFields {
         let Resolution {
             merge,
             mut ancestor_ids,
-        } = compute_resolution(state, edit.clone(), other, is_local).await?;
-        let body = self.apply_to(merge.body.clone());
+        } = compute_resolution(state, edit.clone(), other.clone(), is_local).await?;
+        // A deletion has no text for the fields that the user leaves out.
+        let has_field = self.title.is_some() || self.tags.is_some() || self.synopsis.is_some();
+        let body = if !(merge.body.deleted && has_field) {
+            self.apply_to(merge.body.clone())
+        } else if other.deleted && self.title.is_none() {
+            return Err(Problem::bad_request(BLANK_TITLE_MESSAGE));
+        } else {
+            self.apply_to(Body {
+                summary: merge.body.summary.clone(),
+                ..other
+            })
+        };
         ancestor_ids.retain(|_| body == merge.body);
         Ok((body, ancestor_ids))
     }

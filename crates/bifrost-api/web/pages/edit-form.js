@@ -25,7 +25,7 @@ import { h, setChildren } from "../dom.js";
 import { fetchOwnEdits, findSubmittedEdit, formatComparable } from "../submitted-edit.js";
 import { formatTags, parseTags } from "../tags.js";
 
-/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean, isProtectChosen?: boolean, sentTexts?: SentText[], previousEditId?: string}} Draft */
+/** @typedef {{base: Version | null, deletedBase?: Version | null, description: Description, summary: string, isProtected: boolean, isProtectChosen?: boolean, sentTexts?: SentText[], previousEditId?: string}} Draft */
 /** @typedef {Description & {isProtected: boolean}} SentText */
 
 // Drafts survive a reload and a visit to another page, but not the tab.
@@ -93,14 +93,14 @@ function renderConflict(base, winner, conflictingFields) {
 
 /**
  * Returns the unsaved form under `draftKey`, or else the change of the edit `editId`.
- * @param {string} draftKey @param {string | null} editId @param {Version | null} winner @returns {Promise<Draft | null>}
+ * @param {string} draftKey @param {string | null} editId @param {boolean} wasProtected @returns {Promise<Draft | null>}
  */
-async function loadDraft(draftKey, editId, winner) {
+async function loadDraft(draftKey, editId, wasProtected) {
   const storedDraft = sessionStorage.getItem(draftKey);
   if (storedDraft) return JSON.parse(storedDraft);
   const edit = await fetchEdit(editId);
   if (!edit) return null;
-  const isProtected = edit.fix ? edit.protected : winner?.protected === true;
+  const isProtected = edit.fix ? edit.protected : wasProtected;
   return { base: await fetchEdit(edit.parent), description: edit, summary: edit.summary, isProtected };
 }
 
@@ -112,6 +112,8 @@ async function loadForm(page) {
   const winner = await fetchWinner(page.id);
   /** The version that the form's text builds on. */
   let base = winner;
+  /** The last `base` before a deletion, which someone may revert. @type {Version | null} */
+  let deletedBase = null;
   /** The texts that this form has sent on `base`, and that the peer has not refused. @type {SentText[]} */
   let sentTexts = [];
   /** The user's last edit of the video before those. @type {string | undefined} */
@@ -139,6 +141,7 @@ async function loadForm(page) {
   const formatDraft = () =>
     JSON.stringify({
       base,
+      deletedBase,
       description: fields.getDescription(),
       summary: summary.value,
       isProtected: protect.checked,
@@ -155,15 +158,16 @@ async function loadForm(page) {
    * @param {Version | null} winner @param {string | null} [editId]
    */
   async function rebaseForm(winner, editId) {
+    const isWinnerProtected = (winner ?? (await fetchDeletion(page.id)))?.protected;
     const own = fields.getDescription();
-    const change = editId ? { edit_id: editId } : { base: selectText(base), own };
+    const change = editId ? { edit_id: editId } : { base: selectText(base ?? deletedBase), own };
     /** @type {Merge} */
     const merged = await sendJson("POST", "/v1/merge", { ...change, other: selectText(winner) });
     // The reply must not replace what the user typed meanwhile.
     if (JSON.stringify(own) !== JSON.stringify(fields.getDescription())) return rebaseForm(winner);
-    setChildren(conflict, renderConflict(base, winner, merged.conflicts));
-    if (winner?.protected && !base?.protected) protect.checked = true;
-    [base, sentTexts] = [winner, []];
+    setChildren(conflict, renderConflict(base ?? deletedBase, winner, merged.conflicts));
+    if (isWinnerProtected && !base?.protected) protect.checked = true;
+    [base, deletedBase, sentTexts] = [winner, winner ? null : (base ?? deletedBase), []];
     fields.setDescription(merged);
     submitButton.textContent = "Reapply";
     updatePreview();
@@ -247,9 +251,10 @@ async function loadForm(page) {
     }
   }
 
-  const draft = await loadDraft(draftKey, resolvedId ?? acceptedId, winner);
+  const draft = await loadDraft(draftKey, resolvedId ?? acceptedId, wasProtected);
   if (draft) [base, summary.value, protect.checked] = [draft.base, draft.summary, draft.isProtected];
   fields.setDescription(draft?.description ?? winner ?? EMPTY_DESCRIPTION);
+  deletedBase = draft?.deletedBase ?? null;
   isProtectChosen = draft?.isProtectChosen ?? false;
   sentTexts = draft?.sentTexts ?? [];
   if (sentTexts.length) previousEditId = draft?.previousEditId;

@@ -106,6 +106,18 @@ impl Change {
 
     /// Returns the changed body, or `None` if this change needs a `current` one and there is none.
     fn apply(self, current: Option<&Body>, summary: String) -> Option<Body> {
+        // A patch without fields changes only the protection, which a deletion has too.
+        if let Self::Patch {
+            title: None,
+            tags: None,
+            synopsis: None,
+        } = self
+        {
+            return Some(Body {
+                summary,
+                ..current?.clone()
+            });
+        }
         let current = current.filter(|body| !body.deleted);
         let deleted = matches!(self, Self::Delete);
         let (title, tags, synopsis) = match self {

@@ -1,4 +1,4 @@
-//! The edits that are stored while a command lists the records of its targets in jobs.
+//! The edits that are stored while jobs read the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -18,6 +18,12 @@ impl ArrivalLog {
         let mut videos = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let keys = (principals.into_iter()).filter_map(|principal| videos.remove(&principal));
         Vec::from_iter(BTreeSet::from_iter(keys.flatten()))
+    }
+
+    /// Returns the videos of all principals.
+    pub fn list_videos(&self) -> BTreeSet<VideoKey> {
+        let videos = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        videos.values().flatten().copied().collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use bifrost_record::{
     Body, EditId, IMPORTED_SUMMARY, PeerId, UPDATED_SUMMARY, VerifiedEdit, VideoId,
+    compute_restoration_id,
 };
 
 use super::text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
@@ -101,32 +102,42 @@ pub(super) fn plan_row(
     }
     body.check_limits().map_err(create_failure)?;
     body.summary = IMPORTED_SUMMARY.to_owned();
-    if let Some(winner) = &winner {
-        if winner.is_protected() {
-            return Err(create_failure(format!(
-                "the description of {} is protected by a moderator's fix",
-                row.video
-            )));
+    if winner.as_ref().is_some_and(VerifiedEdit::is_protected) {
+        return Err(create_failure(format!(
+            "the description of {} is protected by a moderator's fix",
+            row.video
+        )));
+    }
+    // The row can have been exported from a version that a revocation has removed since.
+    let version = reader.get_winner_version(row.video.compute_key());
+    let is_restored = row.base.is_some() && version.map_err(create_failure)?.generation > 0;
+    let is_edited = match &winner {
+        Some(winner) => !is_unedited_import(reader, importer, winner)?,
+        None => false,
+    };
+    if is_restored || is_edited {
+        let is_seen = (winner.as_ref().zip(row.base))
+            .is_some_and(|(winner, base)| is_winner_seen(importer, winner, base));
+        if !is_seen && !options.should_overwrite {
+            return Err(ImportOutcome::Skipped);
         }
-        if !is_unedited_import(reader, importer, winner)? {
-            // The second case is a file that is corrected and imported once more.
-            let is_own_update =
-                winner.author() == importer && winner.body.summary == UPDATED_SUMMARY;
-            let is_seen = row
-                .base
-                .is_some_and(|id| [winner.id(), winner.version_id()].contains(&id))
-                || is_own_update && row.base.is_some() && row.base == winner.parent();
-            if !is_seen && !options.should_overwrite {
-                return Err(ImportOutcome::Skipped);
-            }
-            body.summary = UPDATED_SUMMARY.to_owned();
-        }
+        body.summary = UPDATED_SUMMARY.to_owned();
     }
     match (options.is_dry_run, &winner) {
         (false, _) => Ok((winner, body)),
         (true, None) => Err(ImportOutcome::Created),
         (true, Some(_)) => Err(ImportOutcome::Updated),
     }
+}
+
+/// Returns whether `winner` is the exported version `base`, or what `importer` made of it with an
+/// earlier correction of the file.
+fn is_winner_seen(importer: PeerId, winner: &VerifiedEdit, base: EditId) -> bool {
+    let is_own_update = winner.author() == importer && winner.body.summary == UPDATED_SUMMARY;
+    let is_base =
+        |id| base == id || base == compute_restoration_id(winner.signed_generation(), &id);
+    [winner.id(), winner.version_id()].contains(&base)
+        || is_own_update && winner.parent().is_some_and(is_base)
 }
 
 /// Returns whether an import created the description, and only imports of `importer` changed it.

@@ -144,7 +144,7 @@ impl Restoration {
         let examinations = context.revalidation.queue.take_examinations(VIDEOS_PER_JOB);
         self.job_count += 1;
         let (reader, roles) = (context.reader.clone(), context.roles.clone());
-        let job_roles = roles.clone();
+        let (job_roles, arrivals) = (roles.clone(), context.catalog.open_arrival_log());
         let examine =
             move |examination| (examination, collect_findings(&*reader, &roles, examination));
         context.spawn_job(
@@ -152,8 +152,13 @@ impl Restoration {
             move |this: &mut Self, context, results| {
                 this.job_count -= 1;
                 // The job reads the current store, in which a winner can name a newer grant.
-                let is_outdated = !Arc::ptr_eq(&context.roles, &job_roles);
-                this.apply_examinations(context, results, is_outdated);
+                let has_new_roles = !Arc::ptr_eq(&context.roles, &job_roles);
+                // Another endorsement of the winner, or a lower edit, leaves the version unchanged.
+                let changed_keys = arrivals.list_videos();
+                drop(arrivals);
+                this.apply_examinations(context, results, |key| {
+                    has_new_roles || changed_keys.contains(&key)
+                });
                 this.advance_revalidation(context);
             },
         );
@@ -163,7 +168,7 @@ impl Restoration {
         &mut self,
         context: &mut Context,
         results: Vec<(Examination, Result<Findings, StoreError>)>,
-        is_outdated: bool,
+        is_outdated: impl Fn(VideoKey) -> bool,
     ) {
         let (mut repeated, mut uncertain_keys) = (Vec::new(), Vec::new());
         let (mut has_restored, mut events) = (false, Vec::new());
@@ -181,7 +186,9 @@ impl Restoration {
                 Ok(Action::Replace {
                     previous,
                     replacement,
-                }) if !is_outdated && context.reader.get_winner_version(key) == Ok(*previous) => {
+                }) if !is_outdated(key)
+                    && context.reader.get_winner_version(key) == Ok(*previous) =>
+                {
                     context.replace_winner(*previous, replacement, 0);
                     has_restored = true;
                 }

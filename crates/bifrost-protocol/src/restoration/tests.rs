@@ -1,10 +1,12 @@
 use std::sync::Arc;
 
 use bifrost_record::{
-    Authority, Grant, Insertion, Revocation, RevocationCommand, Target, UNBOUNDED_MS,
+    Authority, EndorsementKind, Grant, Insertion, Revocation, RevocationCommand, Target,
+    UNBOUNDED_MS,
 };
 
 use super::*;
+use crate::Output;
 use crate::fixture::{Fixture, GUEST, MEMBER, OWNER, create_identity};
 
 fn revoke_member_edits(context: &mut Context) {
@@ -120,4 +122,74 @@ fn fetched_edit_that_outranks_the_winner_replaces_it() {
         fixture.context.reader.get_winner(winner.key()),
         Ok(Some(fetched))
     );
+}
+
+/// Examines `key`, and calls `interfere` between the reads of the job and the use of its result.
+fn examine_with_interference(
+    fixture: &mut Fixture<Restoration>,
+    key: VideoKey,
+    interfere: impl FnOnce(&mut Context),
+) {
+    let scope = Scope::AfterLookup {
+        epoch: fixture.context.roles.get_epoch(),
+    };
+    (fixture.context.revalidation.queue).push_front([Examination { key, scope }]);
+    fixture.component.start_examinations(&mut fixture.context);
+    let Some(Output::RunJob(job)) = fixture.context.outputs.pop_back() else {
+        panic!("no job was started");
+    };
+    let result = job.run();
+    interfere(&mut fixture.context);
+    result.0(fixture);
+    fixture.run_until_idle();
+}
+
+#[test]
+fn winner_that_is_endorsed_again_during_its_examination_stays() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let parent = fixture.add_winner(OWNER, None, "original");
+    let edit = fixture.sign_edit(GUEST, Some(&parent), "endorsed twice");
+    let context = &mut fixture.context;
+    let [revoked_copy, valid_copy] = [MEMBER, OWNER].map(create_identity).map(|endorser| {
+        let signing = (context.roles).get_signing_context(&endorser.peer_id(), context.unix_ms);
+        (endorser.endorse_edit(
+            &context.community,
+            &edit,
+            EndorsementKind::Allowance,
+            signing,
+        ))
+        .unwrap()
+    });
+    context.insert_test_winner(revoked_copy, context.unix_ms);
+    revoke_member_edits(context);
+
+    examine_with_interference(&mut fixture, edit.key(), |context| {
+        assert_eq!(context.accept_edit(&valid_copy), crate::Acceptance::Won);
+    });
+
+    assert_eq!(
+        fixture.context.reader.get_winner(edit.key()),
+        Ok(Some(valid_copy))
+    );
+}
+
+#[test]
+fn edit_that_is_fetched_during_an_examination_is_restored() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let original = fixture.add_winner(OWNER, None, "original");
+    let fetched = fixture.sign_edit(OWNER, Some(&original), "fetched");
+    fixture.add_winner(MEMBER, Some(&fetched), "revoked");
+    revoke_member_edits(&mut fixture.context);
+
+    examine_with_interference(&mut fixture, fetched.key(), |context| {
+        context.stage_fetched_edit(&fetched)
+    });
+
+    let winner = fixture
+        .context
+        .reader
+        .get_winner(fetched.key())
+        .unwrap()
+        .unwrap();
+    assert_eq!((winner.id(), winner.generation()), (fetched.id(), 1));
 }

@@ -69,7 +69,8 @@ pub struct Rollback {
     #[command(flatten)]
     reason: Reason,
     /// Undo this rollback, block or demotion; `bifrost log` shows the ids
-    #[arg(long = "undo", value_name = "ID", conflicts_with = "targets", value_parser = parse_id_prefix)]
+    #[arg(long = "undo", value_name = "ID", value_parser = parse_id_prefix)]
+    #[arg(conflicts_with_all = ["targets", "since_ms", "is_blocking", "trusts_timestamps", "is_preview"])]
     undone_id: Option<String>,
 }
 

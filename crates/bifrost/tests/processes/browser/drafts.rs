@@ -387,3 +387,56 @@ fn chosen_protection_survives_a_reload() -> Result<()> {
         }],
     )
 }
+
+#[test]
+fn form_of_an_accepted_edit_keeps_the_protection_of_a_deletion() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            scenario.patch_video(AUTHOR, 0, json!({ "title": "Proposed" }))?;
+            scenario.call_api(
+                MODERATOR,
+                "DELETE",
+                &format!("/v1{}", scenario.get_video_route(0)),
+                None,
+            )?;
+            let browser = scenario.show_route(MODERATOR, "/review")?;
+            browser.press_control("Resolve")?;
+            browser.press_control("Reapply")?;
+            let winner =
+                scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Proposed")?;
+            assert_eq!(winner["protected"], true);
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn form_changes_no_untouched_field_after_a_reverted_deletion() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let path = format!("/v1{}", scenario.get_video_route(0));
+            let title = scenario.call_api(AUTHOR, "GET", &path, None)?["title"].take();
+            let browser = open_form(scenario, AUTHOR)?;
+            browser.replace_text("title", "Mine")?;
+            scenario.call_api(AUTHOR, "DELETE", &path, None)?;
+            browser.press_control("Publish")?;
+            browser.wait_for_text("It was deleted")?;
+            scenario.call_api(
+                AUTHOR,
+                "PUT",
+                &path,
+                Some(json!({ "title": title, "synopsis": "Corrected" })),
+            )?;
+            browser.press_control("Reapply")?;
+            browser.wait_for_text("Corrected")?;
+            browser.press_control("Reapply")?;
+            let winner = scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Mine")?;
+            assert_eq!(winner["synopsis"], "Corrected");
+            Ok(())
+        }],
+    )
+}

@@ -6,7 +6,7 @@ use bifrost_testbed::client::Method;
 use bifrost_trace::StopMode;
 use serde_json::Value;
 
-use super::moderation::{read_json, read_text, wait_until_value};
+use super::moderation::{read_json, read_text, run_command, wait_until_value};
 use super::*;
 
 const HYBRID_TORRENT: &[u8] = b"d4:infod9:file treed1:xd0:d6:lengthi0eeee6:lengthi0e12:meta versioni2e4:name1:x12:piece lengthi16384e6:pieces0:ee";
@@ -310,9 +310,7 @@ async fn other_id_of_a_hybrid_torrent_replaces_no_protected_deletion() -> Result
     cluster.wait_for_convergence(TIMEOUT).await?;
     for command_line in [format!("show {first_id}"), format_show_command(&cluster)?] {
         assert_eq!(
-            super::moderation::run_command(&cluster, READER, &command_line)?
-                .status
-                .code(),
+            run_command(&cluster, READER, &command_line)?.status.code(),
             Some(4)
         );
     }
@@ -363,5 +361,266 @@ async fn review_queue_is_filtered_by_either_id_of_a_hybrid_torrent() -> Result<(
     wait_until_value(&cluster, [READER], "review", "/total_count", 1.into()).await?;
     let path = format!("/v1/review?video={second_id}");
     assert_eq!(get_json(&cluster, READER, &path).await?["total_count"], 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefix_matches_the_ids_of_a_history_that_only_neighbors_store() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    let spam = read_json(&cluster, AUTHOR, &format!("edit {video} --title Spam"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    read_text(&cluster, 3, &format!("edit {video} --add-tag sea"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let edit_id = spam["edit_id"].as_str().unwrap();
+    assert!(read_text(&cluster, READER, &format!("history {video}"))?.contains(edit_id));
+    let path = format!("/v1/ids/{}", &edit_id[..12]);
+    assert_eq!(get_json(&cluster, READER, &path).await?["id"], edit_id);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undo_refuses_the_options_that_it_would_ignore() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    read_text(&cluster, AUTHOR, &format!("edit {video} --title Spam"))?;
+    let command_line = format!(
+        "rollback {} --since all --block",
+        cluster.get_peer_id(AUTHOR)
+    );
+    let rollback = read_json(&cluster, 0, &command_line)?;
+    for option in ["--preview", "--block", "--since 1h", "--trust-timestamps"] {
+        let command_line = format!(
+            "rollback --undo {} {option}",
+            rollback["rollback_id"].as_str().unwrap()
+        );
+        assert_eq!(
+            run_command(&cluster, 0, &command_line)?.status.code(),
+            Some(2),
+            "{option}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_of_an_export_repeats_no_rolled_back_text() -> Result<()> {
+    let cluster = launch_members().await?;
+    let (path, video) = (
+        cluster.get_work_directory().join("all.csv"),
+        make_video_id(1),
+    );
+    let import_file = || read_json(&cluster, READER, &format!("import {}", path.display()));
+    let export_file = || {
+        read_text(
+            &cluster,
+            READER,
+            &format!("export {} --force", path.display()),
+        )
+    };
+    std::fs::write(&path, format!("video_id,title\n{video},Tdie\n"))?;
+    import_file()?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    for video in [1, 2].map(make_video_id) {
+        read_text(&cluster, AUTHOR, &format!("edit {video} --title Spam"))?;
+    }
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    export_file()?;
+    read_text(
+        &cluster,
+        0,
+        &format!("rollback {} --since all", cluster.get_peer_id(AUTHOR)),
+    )?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(import_file()?["skipped_count"], 2);
+    export_file()?;
+    for (title, corrected_title) in [("Tdie", "Tied"), ("Tied", "Tide")] {
+        std::fs::write(
+            &path,
+            std::fs::read_to_string(&path)?.replace(title, corrected_title),
+        )?;
+        assert_eq!(import_file()?["updated_count"], 1);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn videos_that_a_rollback_removed_are_listed() -> Result<()> {
+    let cluster = launch_members().await?;
+    let videos = [1, 2, 3].map(make_video_id);
+    for video in &videos {
+        read_text(&cluster, AUTHOR, &format!("edit {video} --title Spam"))?;
+    }
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let mut after =
+        get_json(&cluster, READER, "/v1/changes").await?["changes"][0]["position"].take();
+    read_text(
+        &cluster,
+        0,
+        &format!("rollback {} --since all", cluster.get_peer_id(AUTHOR)),
+    )?;
+    read_text(&cluster, 0, &format!("edit {} --title Tide", videos[2]))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let mut removed_videos = Vec::new();
+    while !after.is_null() {
+        let mut page = get_json(
+            &cluster,
+            READER,
+            &format!("/v1/changes/removals?limit=1&after={after}"),
+        )
+        .await?;
+        let removals = page["removals"].as_array().unwrap().iter();
+        removed_videos
+            .extend(removals.map(|removal| removal["video_id"].as_str().unwrap().to_owned()));
+        after = page["next_after"].take();
+    }
+    removed_videos.sort();
+    assert_eq!(removed_videos, videos[..2]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restoration_that_only_a_history_lists_can_be_restored() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    for (peer, command_line) in [
+        (3, format!("edit {video} --title Tide")),
+        (AUTHOR, format!("edit {video} --title Spam")),
+        (
+            0,
+            format!("rollback {} --since all", cluster.get_peer_id(AUTHOR)),
+        ),
+        (3, format!("edit {video} --title Tdie")),
+    ] {
+        read_text(&cluster, peer, &command_line)?;
+        cluster.wait_for_convergence(TIMEOUT).await?;
+    }
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let restoration =
+        read_json(&cluster, READER, &format!("history {video}"))?["versions"][1].take();
+    assert!(restoration["restored_edit_id"].is_string());
+    let command_line = format!(
+        "revert {video} {}",
+        restoration["edit_id"].as_str().unwrap()
+    );
+    assert_eq!(read_json(&cluster, READER, &command_line)?["title"], "Tide");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn protected_deletion_can_be_unprotected() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    read_text(&cluster, 0, &format!("edit {video} --title Spam"))?;
+    read_text(&cluster, 0, &format!("delete {video}"))?;
+    assert_eq!(
+        read_json(&cluster, 0, &format!("unprotect {video}"))?["deleted"],
+        true
+    );
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(
+        read_json(&cluster, AUTHOR, &format!("edit {video} --title Tide"))?["visibility"],
+        "shown"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn field_that_resolves_a_deletion_changes_the_current_text() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    read_text(&cluster, 0, &format!("edit {video} --title Tide"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    cluster
+        .get_emulator()
+        .set_partition(&[vec![READER], vec![0, 2, 3, 4, 5]], false);
+    run_command(
+        &cluster,
+        READER,
+        &format!("delete {video} --local --timeout 0"),
+    )?;
+    for synopsis in ["Nihgt", "Night"] {
+        read_text(
+            &cluster,
+            AUTHOR,
+            &format!("edit {video} --synopsis {synopsis}"),
+        )?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_until_value(
+        &cluster,
+        [READER],
+        &format!("show {video}"),
+        "/synopsis",
+        "Night".into(),
+    )
+    .await?;
+    wait_until_value(
+        &cluster,
+        [READER],
+        "edits",
+        "/edits/0/outcome",
+        "conflict".into(),
+    )
+    .await?;
+    let edits = read_json(&cluster, READER, "edits")?;
+    let command_line = format!(
+        "resolve {} --tags duplicate",
+        edits["edits"][0]["edit_id"].as_str().unwrap()
+    );
+    let status = read_json(&cluster, READER, &command_line)?;
+    assert_eq!(
+        [&status["title"], &status["tags"][0], &status["synopsis"]],
+        ["Tide", "duplicate", "Night"]
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_waits_for_a_low_rate_and_counts_every_row_when_it_fails() -> Result<()> {
+    let cluster = launch_members().await?;
+    let role_command = format!("role {}", cluster.get_peer_id(AUTHOR));
+    read_text(
+        &cluster,
+        0,
+        &format!("{role_command} member --per-minute 120 --burst 300"),
+    )?;
+    wait_until_value(&cluster, [AUTHOR], &role_command, "/rate/burst", 300.into()).await?;
+    let path = cluster.get_work_directory().join("films.csv");
+    let rows = String::from_iter((1..=1000).map(|number| make_video_id(number) + ",Tide\n"));
+    std::fs::write(&path, format!("video_id,title\n{rows}"))?;
+    let command_line = format!("import {} --json", path.display());
+    let import = Command::new(env!("CARGO_BIN_EXE_bifrost"))
+        .args(command_line.split(' '))
+        .arg("--data-dir")
+        .arg(cluster.get_data_directory(AUTHOR))
+        .stdout(std::process::Stdio::piped())
+        .spawn()?;
+    let count_videos = async || {
+        anyhow::Ok(get_json(&cluster, AUTHOR, "/v1/status").await?["video_count"].as_u64())
+    };
+    let pacing_result = poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        ensure!(
+            count_videos().await? > Some(320),
+            "the import has not passed the burst"
+        );
+        Ok(())
+    })
+    .await;
+    // A peer that resumes is `syncing`, which ends the import.
+    cluster
+        .get_emulator()
+        .set_partition(&[vec![AUTHOR], vec![0, 1, 3, 4, 5]], false);
+    cluster.pause_peer(AUTHOR)?;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    cluster.resume_peer(AUTHOR)?;
+    let output = tokio::task::block_in_place(|| import.wait_with_output())?;
+    pacing_result?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!(
+        report["created_count"].as_u64(),
+        count_videos().await?,
+        "{report}"
+    );
     Ok(())
 }

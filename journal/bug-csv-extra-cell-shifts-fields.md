@@ -1,0 +1,12 @@
+# An unquoted comma shifted the fields of a row whose last cell was empty
+
+**Found by.** A model that tested the clients and connectors.
+
+**Symptom.** `ID,Paris, Texas,drama,` was published with the title `Paris`.
+
+**Cause.** Empty cells beyond the header were always taken for trailing delimiters.
+
+**Fix.** Such a row fails if it is wider than the first row, or if a space follows only some of its delimiters. A first row such as
+`ID,1,000 Years,drama,` still passes: it equals one of a file whose rows all end in a delimiter.
+
+**Test.** `unquoted_comma_before_an_empty_last_cell_fails_the_row`.
