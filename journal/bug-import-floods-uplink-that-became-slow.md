@@ -10,4 +10,6 @@
 measurement at the first large response, without waiting for it, failed: 2,293 of 5,000 simulated rows arrived in 600 s. Now all do in 450 s
 at 25 KB/s.
 
-**Test:** `import_converges_on_an_uplink_that_has_become_slow`.
+A queued import after a restart had the same fault, because no estimate existed yet, so its custody requests start the measurement too.
+
+**Test:** `import_converges_on_an_uplink_that_has_become_slow` and `offline_import_converges_after_a_return_on_a_slow_uplink`.

@@ -595,6 +595,9 @@ impl Custody {
                 return;
             };
             candidate.request_counts[batch.priority as usize] += 1;
+            if batch.priority == Priority::Bulk {
+                context.recheck_uplink();
+            }
             let first_timeout = match batch.priority {
                 Priority::Interactive => {
                     candidate.round_trip * 2

@@ -139,14 +139,19 @@ impl Context {
     /// This peer is about to upload in bulk. All pacing follows the estimate, which can date from
     /// a much faster link, and what the transport has queued cannot be taken back.
     pub(crate) fn recheck_uplink(&mut self) {
-        self.capacity.uplink.record_bulk_upload(self.now);
-        self.measure_uplink();
+        if self.can_relay() {
+            self.capacity.uplink.record_bulk_upload(self.now);
+            self.measure_uplink();
+        }
+    }
+
+    fn can_relay(&self) -> bool {
+        self.accepts_inbound() || self.roles.is_member(&self.peer_id())
     }
 
     /// Sends a packet train if one is due. A peer that relays nothing needs none.
     pub(crate) fn measure_uplink(&mut self) {
-        let can_relay = self.accepts_inbound() || self.roles.is_member(&self.peer_id());
-        if self.now < self.capacity.uplink.get_due_time() || !self.is_ready() || !can_relay {
+        if self.now < self.capacity.uplink.get_due_time() || !self.is_ready() || !self.can_relay() {
             return;
         }
         // The receiver's downlink would otherwise be the narrowest link.

@@ -73,3 +73,20 @@ fn import_converges_on_an_uplink_that_has_become_slow() {
         "an import floods an uplink that has become slow"
     );
 }
+
+#[test]
+fn offline_import_converges_after_a_return_on_a_slow_uplink() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 10));
+    simulation.partition(&[
+        vec![IMPORTER],
+        (0..10).filter(|index| *index != IMPORTER).collect(),
+    ]);
+    simulation.run_for(seconds(60));
+    import_batches(&mut simulation, 25);
+    simulation.run_for(seconds(60));
+    simulation.kill(IMPORTER);
+    simulation.set_bandwidth(IMPORTER, 200_000);
+    simulation.heal();
+    simulation.start(IMPORTER);
+    simulation.wait_until(seconds(600), "convergence", Simulation::is_converged);
+}
