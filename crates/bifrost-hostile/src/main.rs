@@ -15,6 +15,10 @@ use serde_json::json;
 
 /// The ring's counters go to stderr once per this many trace events.
 const EVENTS_PER_REPORT: usize = 5000;
+/// A request waits for its identity's thread, which takes tens of milliseconds on a busy machine. One
+/// at a time would then fall far below the requested rate. Each identity's requests stay in order.
+const DISPATCH_THREAD_COUNT: usize = 64;
+const MAX_QUEUED_REQUEST_COUNT: usize = 2;
 
 /// Runs the sybil identities of `bifrost-testbed replay --hostile-command`, on loopback only.
 ///
@@ -77,17 +81,13 @@ fn main() -> Result<()> {
             json!({"peer": spec.peer, "peer_id": id.to_string()})
         )?;
     }
-    for (event_index, line) in lines.enumerate() {
-        let Request { request, event } = serde_json::from_str(&line?)?;
-        let index = (event.action.get_peer())
-            .and_then(|peer| indexes.get(&peer).copied())
-            .with_context(|| format!("request {request} names no identity of the ring"))?;
-        let result = match event.action {
+    let run_request = |(request, index, action): (usize, usize, Action)| {
+        let result = match action {
             Action::Edit {
                 video, description, ..
             } => ring.submit_edit(index, &video, description).and_then(|id| {
                 let line = json!({"request": request, "edit_id": id.to_string()});
-                Ok(writeln!(output, "{line}")?)
+                Ok(writeln!(&output, "{line}")?)
             }),
             Action::Transfer {
                 partner,
@@ -111,12 +111,26 @@ fn main() -> Result<()> {
         if let Err(error) = result {
             eprintln!("request {request} failed: {error:#}");
         }
-        if (event_index + 1) % EVENTS_PER_REPORT == 0 {
-            eprintln!(
-                "{}",
-                json!({"t_ms": event.t_ms, "counts": ring.get_counts()})
-            );
+    };
+    std::thread::scope(|scope| {
+        let senders = [(); DISPATCH_THREAD_COUNT].map(|()| {
+            let (sender, receiver) = std::sync::mpsc::sync_channel(MAX_QUEUED_REQUEST_COUNT);
+            scope.spawn(|| receiver.into_iter().for_each(run_request));
+            sender
+        });
+        for (event_index, line) in lines.enumerate() {
+            let Request { request, event } = serde_json::from_str(&line?)?;
+            let index = (event.action.get_peer())
+                .and_then(|peer| indexes.get(&peer).copied())
+                .with_context(|| format!("request {request} names no identity of the ring"))?;
+            senders[index % DISPATCH_THREAD_COUNT].send((request, index, event.action))?;
+            if (event_index + 1) % EVENTS_PER_REPORT == 0 {
+                eprintln!(
+                    "{}",
+                    json!({"t_ms": event.t_ms, "counts": ring.get_counts()})
+                );
+            }
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
