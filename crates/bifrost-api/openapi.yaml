@@ -510,7 +510,7 @@ paths:
       parameters: *page
       responses:
         "200":
-          description: One page; the other members of an entry depend on its action
+          description: One page; the other members of an entry depend on its action, and `revoked` is true if the owner has revoked its record
           content:
             application/json:
               schema:

@@ -142,8 +142,7 @@ pub(crate) fn list_removed_moderators(
         .filter_map(|(key, status)| Some((key, status.revocation.timestamp_ms..status.until_ms?)))
 }
 
-/// Returns whether the owner has revoked `decision`, so that its edit awaits review again. A removal
-/// sends the fix of an acceptance to review instead.
+/// Returns whether the owner has revoked `decision`, so that its edit awaits review again.
 pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) -> bool {
     let (mut is_removed, mut is_kept) = (false, false);
     for (status, part) in list_decision_revocations(roles, decision) {
@@ -164,7 +163,7 @@ pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) 
             }
         }
     }
-    decision.accepted_as.is_none() && is_removed && !is_kept
+    is_removed && !is_kept
 }
 
 /// Calls `visit` with each stored decision, revoked ones included.
@@ -240,6 +239,18 @@ impl Context {
     /// Returns whether a moderator rejected `edit` or its original.
     pub(crate) fn is_rejected(&self, edit: &VerifiedEdit) -> bool {
         is_change_rejected(&*self.reader, &self.roles, edit)
+    }
+
+    /// Returns whether a moderator rejected the change of `edit`, or may have accepted it as a text of its
+    /// own. Endorsing `edit` would then publish what that moderator left out.
+    pub(crate) fn is_closed_by_review(&self, edit: &VerifiedEdit) -> bool {
+        let change_id = edit.get_change_id();
+        let is_same_change = |id: EditId| {
+            [change_id, edit.id()].contains(&id)
+                || matches!(self.reader.get_edit(&id), Ok(Some(accepted)) if accepted.get_change_id() == change_id)
+        };
+        let decision = read_review_decision(&*self.reader, &self.roles, &change_id);
+        matches!(decision, Ok(Some(decision)) if !decision.accepted_as.is_some_and(is_same_change))
     }
 
     /// Returns whether the owner has revoked the acceptance of `edit` or its original. Only a review

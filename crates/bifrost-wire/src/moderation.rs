@@ -24,6 +24,8 @@ pub enum ModerationMessage {
     /// A moderator asks for the edits of offered entries.
     OmissionRequest(Vec<IdPrefix128>),
     OmittedEdit(Box<Edit>),
+    /// A guest asks a neighbor for the decisions on change ids that it no longer offers.
+    DecisionRequest(Vec<IdPrefix64>),
 }
 
 /// The messages between two neighbors.

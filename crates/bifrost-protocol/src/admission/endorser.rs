@@ -175,7 +175,7 @@ impl Admission {
                 is_from_attack,
             );
         }
-        if context.is_rejected(&edit) {
+        if context.is_closed_by_review(&edit) {
             context.answer_with_decision(route, &shorten_id(&edit.get_change_id()));
         }
         Ok(self.endorse_verified_edit(context, route.link, &edit, refusal, 0))
@@ -292,7 +292,7 @@ impl Admission {
                     Answer::AlreadyEndorsed(Box::new(signed))
                 });
         }
-        if context.is_rejected(edit) {
+        if context.is_closed_by_review(edit) {
             context.metrics.add("endorsement_refusals", "rejected", 1);
             return Answer::Declined;
         }
@@ -320,6 +320,7 @@ impl Admission {
             || context.roles.get_role(&edit.author()) != Role::Guest
             || self.has_revoked_copy(context, edit)
             || context.has_revoked_acceptance(edit)
+            || context.has_revoked_base(edit)
         {
             return Answer::Declined;
         }

@@ -65,10 +65,17 @@ fn compute_open_scope(
 }
 
 /// Lists the entries of a final kept list that come from no stored record. A repeated block revokes
-/// nothing that an earlier one has kept, also if this peer lacks it.
+/// nothing that an earlier one has kept, also if this peer lacks it. Nor does a removal prevent the undo of
+/// a rollback, whose revoked role records no neighbor returns after a disk loss.
 fn list_extra_entries(roles: &RoleTable, target: Target) -> impl Iterator<Item = IdPrefix128> {
     let marker = matches!(target, Target::Appointment(_)).then(compute_decision_marker);
-    roles.list_kept_ids(target).chain(marker)
+    let rolled_back_ids = (roles.list_target_keys(target).into_iter())
+        .filter(|key| roles.was_ever_moderator(key))
+        .flat_map(|key| roles.list_rolled_back_ids(key));
+    roles
+        .list_kept_ids(target)
+        .chain(marker)
+        .chain(rolled_back_ids)
 }
 
 /// Returns whether a complete block of `target` has sent the edit `part` to review, where it was rejected.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bifrost_record::{
-    Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS, VideoKey,
+    Authority, IdPrefix128, PartKind, RoleTable, SignedPart, Target, UNBOUNDED_MS, VideoKey,
 };
 
 use super::scope::{RecordSource, RevocationScope, map_target_parts};
@@ -34,11 +34,13 @@ pub(super) struct Period {
     pub is_archive: bool,
 }
 
+type RevokedEntries = [Option<IdPrefix128>; 2];
+
 /// The stored records of one target, each with its date.
 pub(super) struct PeriodRecords {
     pub target: Target,
-    /// In the order of their ids. An endorsement also has its [`SignedPart::compute_change_entry`].
-    records: Vec<(IdPrefix128, Position, u64, Option<IdPrefix128>)>,
+    /// In the order of their ids, each with its [`list_revoked_entries`].
+    records: Vec<(IdPrefix128, Position, u64, RevokedEntries)>,
     /// Whether a record arrived before the period, although its grant is dated later.
     has_misdated_grant: bool,
     /// Whether a record that arrived in the period is dated well before it.
@@ -94,7 +96,7 @@ impl Period {
                 part.compute_id().into(),
                 position,
                 part.timestamp_ms,
-                part.compute_change_entry(),
+                list_revoked_entries(&part),
             ))
         })?;
         list.has_misdated_grant = has_misdated_grant.into_inner();
@@ -143,6 +145,12 @@ impl Period {
             Position::InPeriod
         }
     }
+}
+
+/// Lists the entries that the revoked list has for `part`, even if the interval covers it.
+fn list_revoked_entries(part: &SignedPart<'_>) -> RevokedEntries {
+    let role_record_id = (part.kind == PartKind::RoleRecord).then(|| part.compute_id().into());
+    [part.compute_change_entry(), role_record_id]
 }
 
 /// Returns the date of the record that `part` is signed under, or 0 if there is none.
@@ -236,14 +244,14 @@ impl PeriodRecords {
             period_ms.end
         };
         let mut scope = RevocationScope::new(self.target, from_ms..until_ms);
-        for &(id, position, timestamp_ms, change_entry) in &self.records {
+        for &(id, position, timestamp_ms, entries) in &self.records {
             // `period_ms` ends at the signing, which is later than `Period::requested_at_ms`.
             let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod)
                 || position == Position::Fetched && self.are_fetched_backdated
                 || period_ms.contains(&timestamp_ms);
             scope
                 .revoked_ids
-                .extend(change_entry.filter(|_| is_in_period));
+                .extend(entries.into_iter().flatten().filter(|_| is_in_period));
             // An unblock shortens the interval, which must not reinstate a future-dated record.
             if is_in_period && !(from_ms..period_ms.end).contains(&timestamp_ms) {
                 scope.revoked_ids.push(id);

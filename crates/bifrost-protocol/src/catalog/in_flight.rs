@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use bifrost_record::{EditId, RoleTable, Validity, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, IdPrefix128, RoleTable, Validity, VerifiedEdit, VideoKey};
 
 use crate::Context;
 use crate::store::{StoreError, StoreReader, VersionSummary};
@@ -41,6 +41,37 @@ pub(crate) fn list_unjudged_edits(
 }
 
 impl Context {
+    /// Returns whether the pending `edit` builds on a version that a revocation has removed. Endorsing it
+    /// would publish that text again, whereas a review merges only its own change.
+    pub(crate) fn has_revoked_base(&self, edit: &VerifiedEdit) -> bool {
+        let Ok(winner) = self.reader.get_winner_version(edit.key()) else {
+            return true;
+        };
+        let mut child = edit.clone();
+        for _ in 0..super::MAX_INLINE_VERSION_COUNT {
+            let is_winner = |id: EditId| {
+                winner
+                    .rank
+                    .is_some_and(|rank| IdPrefix128::from(rank.id) == id.into())
+            };
+            let Some(id) = child.parent().filter(|id| !is_winner(*id)) else {
+                return false;
+            };
+            let Ok(Some(parent)) = self.reader.get_edit(&id) else {
+                break;
+            };
+            match self.roles.check_edit(&parent) {
+                Validity::Pending if self.roles.is_change_rolled_back(parent.get_headers()) => {
+                    return true;
+                }
+                Validity::Pending => child = parent,
+                validity => return validity == Validity::Revoked,
+            }
+        }
+        // Revoked edits do not spread, but the generation that their removal has raised does.
+        child.header.payload.generation < winner.generation
+    }
+
     /// Returns whether the latest stored versions show that the winner builds on the change of `edit`.
     pub(crate) fn is_change_applied(&self, edit: &VerifiedEdit) -> bool {
         read_versions(&*self.reader, edit.key(), super::MAX_INLINE_VERSION_COUNT).is_ok_and(

@@ -1,22 +1,24 @@
-//! Tells a guest that a moderator has accepted its rejected edit after all.
+//! Tells a guest of the decisions on the edits that it no longer offers for review.
 //!
 //! Only members replicate decisions, so a guest keeps offering the ids of its rejected edits to a
-//! member neighbor, which answers with the acceptances that it holds.
+//! member neighbor, which answers with the acceptances that it holds. It also asks for any decision on
+//! its outranked pending edits, which a review queue can still have.
 
 use std::collections::BTreeSet;
 
-use bifrost_record::{EditId, VerifiedEdit};
+use bifrost_record::{EditId, RecordId, VerifiedEdit, decode, encode};
+use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::submission::ROUND_BACKOFF;
-use super::{MAX_OFFER_COUNT, Moderation, ModerationMessage, ModerationTimer};
+use super::submission::{OFFER_LIFETIME_MS, ROUND_BACKOFF, is_decided};
+use super::{MAX_OFFER_COUNT, Moderation, ModerationMessage, ModerationTimer, OUTRANKED_PREFIX};
 use crate::Context;
-use crate::decisions::{read_signed_decision, visit_decisions};
+use crate::decisions::{make_review_key, read_signed_decision, visit_decisions};
 use crate::message::{IdPrefix64, shorten_id};
 use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::scheduler::quotas::{Account, Resource};
-use crate::store::StoreError;
+use crate::store::{MetadataEntry, StoreError, Table};
 
 #[derive(Default)]
 pub(super) struct PollingState {
@@ -25,7 +27,64 @@ pub(super) struct PollingState {
     poll_count: u32,
 }
 
+/// Lists up to `limit` of the rows of outranked edits, from `first_id` on.
+fn list_outranked_rows(context: &Context, first_id: &[u8], limit: usize) -> Vec<MetadataEntry> {
+    let first_key = make_review_key(OUTRANKED_PREFIX, first_id);
+    let mut rows = context
+        .reader
+        .list_metadata(Table::Review, &first_key, limit)
+        .unwrap_or_default();
+    rows.retain(|(key, _)| key.starts_with(&[OUTRANKED_PREFIX]));
+    rows
+}
+
+/// Returns the change id of the own edit `id`, unless it is decided or the winner builds on it.
+fn find_undecided_change(context: &Context, id: &EditId) -> Option<EditId> {
+    let edit = context.reader.get_edit(id).ok()??;
+    (edit.author() == context.peer_id()
+        && !is_decided(context, &edit)
+        && !context.is_change_applied(&edit))
+    .then(|| edit.get_change_id())
+}
+
+/// Returns the change ids of a random page of the outranked edits, and deletes its ended rows.
+fn sample_outranked_ids(context: &mut Context) -> Vec<IdPrefix64> {
+    let first_id: [u8; 8] = context.rng.random();
+    let mut rows = list_outranked_rows(context, &first_id, MAX_OFFER_COUNT);
+    rows.extend(list_outranked_rows(
+        context,
+        &[],
+        MAX_OFFER_COUNT - rows.len(),
+    ));
+    let mut ids = BTreeSet::new();
+    for (key, value) in BTreeSet::from_iter(rows) {
+        let is_recent = decode(&value)
+            .is_ok_and(|unix_ms| context.unix_ms.abs_diff(unix_ms) < OFFER_LIFETIME_MS);
+        let id = key[1..].try_into().map(RecordId).unwrap_or_default();
+        match find_undecided_change(context, &id).filter(|_| is_recent) {
+            Some(change_id) => drop(ids.insert(shorten_id(&change_id))),
+            None => context.write_metadata(Table::Review, &key, None),
+        }
+    }
+    ids.into_iter().collect()
+}
+
 impl Moderation {
+    /// Polls for the edit `id`, whose offer has ended, if it is a guest's own and undecided.
+    pub(super) fn track_outranked_edit(&mut self, context: &mut Context, id: &EditId) {
+        if !context.roles.is_member(&context.peer_id())
+            && find_undecided_change(context, id).is_some()
+        {
+            let key = make_review_key(OUTRANKED_PREFIX, &id.0);
+            context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
+            self.restart_polling(context);
+        }
+    }
+
+    fn needs_polling(&self, context: &Context) -> bool {
+        !self.polling.rejected_ids.is_empty() || !list_outranked_rows(context, &[], 1).is_empty()
+    }
+
     pub(super) fn load_own_rejections(&mut self, context: &mut Context) -> Result<(), StoreError> {
         if context.roles.is_member(&context.peer_id()) {
             return Ok(());
@@ -47,7 +106,7 @@ impl Moderation {
     }
 
     pub(super) fn restart_polling(&mut self, context: &mut Context) {
-        if !self.polling.rejected_ids.is_empty() {
+        if self.needs_polling(context) {
             self.polling.poll_count = 0;
             let timer = Timer::Moderation(ModerationTimer::PollDecisions);
             context.advance_timer(timer, ROUND_BACKOFF.first_delay);
@@ -55,17 +114,27 @@ impl Moderation {
     }
 
     pub(super) fn poll_decisions(&mut self, context: &mut Context) {
-        let state = &mut self.polling;
-        if state.rejected_ids.is_empty() || context.roles.is_member(&context.peer_id()) {
+        if !self.needs_polling(context) || context.roles.is_member(&context.peer_id()) {
             return;
         }
+        let state = &mut self.polling;
         state.poll_count = state.poll_count.saturating_add(1);
         let delay = ROUND_BACKOFF.compute_delay(state.poll_count);
         context.set_timer(Timer::Moderation(ModerationTimer::PollDecisions), delay);
         if let Some(link) = context.choose_random_endorser_link() {
             let items = (state.rejected_ids.iter()).map(|id| (shorten_id(id), false));
-            let offer = ModerationMessage::Offer(items.sample(&mut context.rng, MAX_OFFER_COUNT));
-            self.send_moderation_message(context, &PeerRoute::from_link(link), offer);
+            let items = items.sample(&mut context.rng, MAX_OFFER_COUNT);
+            let (route, ids) = (PeerRoute::from_link(link), sample_outranked_ids(context));
+            if !items.is_empty() {
+                self.send_moderation_message(context, &route, ModerationMessage::Offer(items));
+            }
+            if !ids.is_empty() {
+                self.send_moderation_message(
+                    context,
+                    &route,
+                    ModerationMessage::DecisionRequest(ids),
+                );
+            }
         }
     }
 }
@@ -77,6 +146,18 @@ pub(super) fn answer_poll(context: &mut Context, route: &PeerRoute, items: &[(Id
             && signed.payload.accepted_as.is_some()
             && context.try_acquire(Resource::SentReviewEdits, Account::Link(route.link), 1.0)
         {
+            context.answer_with_decision(route, id);
+        }
+    }
+}
+
+pub(super) fn answer_decision_request(
+    context: &mut Context,
+    route: &PeerRoute,
+    ids: &[IdPrefix64],
+) {
+    for id in ids.iter().filter(|_| route.is_direct()) {
+        if context.try_acquire(Resource::SentReviewEdits, Account::Link(route.link), 1.0) {
             context.answer_with_decision(route, id);
         }
     }

@@ -18,6 +18,7 @@
 //! | `12`, video key | the key: its winner may be a rejected edit |
 //! | `13`, list entry | the id and the endorsement of a stored edit that a revoked list omits |
 //! | `14` | the lead of this peer's clock over its neighbors' |
+//! | `15`, edit id | the time at which this guest's pending edit was outranked without a decision |
 
 mod decision;
 mod decision_polling;
@@ -53,6 +54,7 @@ const IN_FLIGHT_PREFIX: u8 = 9;
 const ACCEPTANCE_PREFIX: u8 = 10;
 const ENFORCEMENT_PREFIX: u8 = 12;
 const OMISSION_PREFIX: u8 = 13;
+const OUTRANKED_PREFIX: u8 = 15;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -116,6 +118,8 @@ impl Component for Moderation {
                 .map(|()| self.handle_omission_offer(context, &route, entries)),
             ModerationMessage::OmissionRequest(entries) => check_count(entries.len())
                 .map(|()| self.handle_omission_request(context, &route, &entries)),
+            ModerationMessage::DecisionRequest(ids) => check_count(ids.len())
+                .map(|()| decision_polling::answer_decision_request(context, &route, &ids)),
             ModerationMessage::OmittedEdit(edit) => {
                 self.handle_omitted_edit(context, &route, *edit)
             }

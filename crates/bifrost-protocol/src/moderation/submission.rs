@@ -32,7 +32,7 @@ const MIN_QUEUE_SHARE: usize = super::review::MAX_COUNT_PER_AUTHOR[0];
 /// The stored offers that one round loads.
 const PAGE_LENGTH: usize = MAX_SUBMISSION_COUNT / 2;
 /// How long the revoked edit of another author is offered.
-const OFFER_LIFETIME_MS: u64 = 30 * 86_400_000;
+pub(super) const OFFER_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// The time before the first round. Most pending edits are endorsed within it.
 const PENDING_DELAY: Duration = Duration::from_secs(10);
 const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
@@ -111,7 +111,7 @@ impl Submission {
     }
 }
 
-fn is_decided(context: &Context, edit: &VerifiedEdit) -> bool {
+pub(super) fn is_decided(context: &Context, edit: &VerifiedEdit) -> bool {
     let decision = read_review_decision(&*context.reader, &context.roles, &edit.get_change_id());
     matches!(decision, Ok(Some(_)))
 }
@@ -284,8 +284,11 @@ impl Moderation {
         self.prune_applied_entries(context);
         let submissions = self.submissions.submissions.iter();
         let ended = submissions.filter(|submission| submission.has_ended(context));
-        for change_id in Vec::from_iter(ended.map(|submission| submission.change_id)) {
+        for (change_id, id) in
+            Vec::from_iter(ended.map(|submission| (submission.change_id, submission.rank.id)))
+        {
             self.remove_submission(context, &change_id);
+            self.track_outranked_edit(context, &id);
         }
         let state = &mut self.submissions;
         if state.submissions.is_empty() && self.queue.is_empty() && !state.has_backlog() {

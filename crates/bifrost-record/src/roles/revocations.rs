@@ -88,6 +88,18 @@ impl RoleTable {
         .flat_map(|page_id| self.get_page(*page_id).iter().copied())
     }
 
+    /// Lists the entries of the revoked lists of the owner's rollbacks of `moderator` and its appointments.
+    pub fn list_rolled_back_ids(&self, moderator: PeerId) -> impl Iterator<Item = IdPrefix128> {
+        let appointments = (self.appointees.iter())
+            .filter(move |(_, key)| **key == moderator)
+            .map(|(id, _)| Target::Appointment(*id));
+        (appointments.chain([Target::Key(moderator)]))
+            .flat_map(|target| self.list_target_revocations(target, true))
+            .filter(|status| status.revocation.is_rollback())
+            .flat_map(|status| &status.revocation.revoked_pages)
+            .flat_map(|page_id| self.get_page(*page_id).iter().copied())
+    }
+
     /// Lists the revocations that one command signed together with the revocation `id`.
     pub fn list_command_revocations(&self, id: &RecordId) -> Vec<RevocationStatus<'_>> {
         let command = self

@@ -91,6 +91,8 @@ impl RoleTable {
                 };
                 !(std::iter::once(own).chain(headers.list_carried().filter(is_original)))
                     .flat_map(EditHeaders::list_parts)
+                    // Revoking an acceptance judges its moderator, not the edit.
+                    .filter(|part| part.kind != PartKind::Endorsement(EndorsementKind::Review))
                     .any(|part| self.is_rolled_back(&part))
                     && self.check_headers(own) != Validity::Unauthorized
             }

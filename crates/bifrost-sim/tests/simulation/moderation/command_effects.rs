@@ -280,3 +280,22 @@ fn edits_that_an_undo_reinstates_do_not_count_against_the_rate_of_their_author()
     wait_until_role(&mut simulation, seconds(0), 2, Role::Member);
     wait_until_titles(&mut simulation, &["Honest"; 250]);
 }
+
+#[test]
+fn undo_returns_the_grants_that_the_owner_lost_with_its_disk_before_the_removal() {
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 4, 1).with_catalog(1));
+    set_role(&mut simulation, 1, 6, Role::Member);
+    let edit = submit_edit(&mut simulation, 6, 0, "Saved");
+    simulation.wait_until_shown(seconds(5), &edit);
+    let request = make_rollback(get_target(&simulation, 1), false);
+    let id = start_rollback_at(&mut simulation, 0, &request).unwrap();
+    wait_until_role(&mut simulation, seconds(5), 6, Role::Guest);
+    simulation.wipe(0);
+    simulation.start(0);
+    simulation.run_for(seconds(60));
+    set_role(&mut simulation, 0, 1, Role::Member);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    wait_until_role(&mut simulation, seconds(120), 6, Role::Member);
+    wait_until_converged(&mut simulation);
+    assert_eq!(get_title(&simulation, 0, 0), "Saved");
+}

@@ -16,6 +16,7 @@ mod merging;
 mod merging_attacks;
 mod merging_faults;
 mod outcomes;
+mod pending_edits;
 mod provenance;
 mod removed_descriptions;
 mod replication;
