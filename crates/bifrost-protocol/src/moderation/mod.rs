@@ -132,6 +132,7 @@ impl Component for Moderation {
             ModerationTimer::PollDecisions => self.poll_decisions(context),
             ModerationTimer::EnforceRejections => self.enforce_rejections(context),
             ModerationTimer::OfferOmissions => self.run_omission_round(context),
+            ModerationTimer::RetryDecisions => self.retry_deferred_decisions(context),
             ModerationTimer::ExtendLists => self.extend_lists(context),
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bifrost_record::{EditId, Signed, decode, encode};
 
-use super::{ACCEPTANCE_PREFIX, MAX_OFFER_COUNT, Moderation, REJECTION_PREFIX};
+use super::{ACCEPTANCE_PREFIX, MAX_OFFER_COUNT, Moderation, ModerationTimer, REJECTION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
     DECISION_PREFIX, is_decision_authorized, is_decision_revoked, make_review_key,
@@ -21,6 +21,7 @@ use crate::message::moderation::{
     ModerationMessage, RejectionMessage, ReviewDecision, check_reason,
 };
 use crate::message::routing::{RoutedContent, RoutingMessage};
+use crate::runtime::Timer;
 use crate::store::{StoreError, Table, visit_metadata};
 use crate::{Channel, Context, LinkId};
 
@@ -36,13 +37,16 @@ const UPGRADE_KEY: &[u8] = b"decisions indexed";
 const DAY_MS: u64 = 86_400_000;
 /// What a peer learns within this time after its start is not new to its neighbors.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(2);
+/// The wait for a store that refuses writes.
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_TIMER: Timer = Timer::Moderation(ModerationTimer::RetryDecisions);
 
 /// The index of the replicated decisions.
 #[derive(Default)]
 pub(super) struct RejectionSet {
     /// The date and the edit of each decision, by whether it is an acceptance.
     entries: [BTreeSet<(u64, EditId)>; 2],
-    /// The decisions that the roles did not admit on arrival. A neighbor sends each only once, and
+    /// The decisions that the roles or the store did not admit on arrival. A neighbor sends each only once, and
     /// may do so ahead of the role records.
     deferred: VecDeque<Signed<ReviewDecision>>,
     /// For each link that got digests, the days that it may still request.
@@ -214,11 +218,17 @@ impl Moderation {
         decisions: Vec<Signed<ReviewDecision>>,
     ) -> Result<(), Violation> {
         let mut new_decisions = Vec::new();
+        // Deferred decisions are not verified yet, so a guest must not cause that work.
+        let is_delayed = !context.catalog.is_accepting_writes()
+            && source.is_none_or(|link| context.is_member_link(link));
+        if is_delayed {
+            context.advance_timer(RETRY_TIMER, STORE_RETRY_DELAY);
+        }
         for signed in decisions {
             let id = signed.payload.edit;
             if !self.rejections.is_missing(&signed.payload) {
                 continue;
-            } else if is_admissible(context, &signed.payload) {
+            } else if !is_delayed && is_admissible(context, &signed.payload) {
                 self.handle_review_decision(context, signed, true)?;
                 // The stored decision may be a higher one that an earlier release did not replicate.
                 new_decisions.extend(self.index_rejection(context, &id));
@@ -239,6 +249,9 @@ impl Moderation {
     }
 
     pub(super) fn retry_deferred_decisions(&mut self, context: &mut Context) {
+        if !context.catalog.is_accepting_writes() {
+            return context.advance_timer(RETRY_TIMER, STORE_RETRY_DELAY);
+        }
         for signed in std::mem::take(&mut self.rejections.deferred) {
             if !is_admissible(context, &signed.payload) {
                 self.rejections.deferred.push_back(signed);

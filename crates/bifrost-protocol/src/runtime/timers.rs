@@ -112,6 +112,7 @@ pub(crate) enum ModerationTimer {
     EnforceRejections,
     OfferOmissions,
     ExtendLists,
+    RetryDecisions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
