@@ -63,6 +63,13 @@ impl From<&VerifiedEdit> for Node {
     }
 }
 
+impl Node {
+    /// Returns whether this version reapplies or accepts one of `change_ids`.
+    pub fn is_merge_of(&self, change_ids: &[EditId]) -> bool {
+        (self.original.iter().chain(&self.accepted_id)).any(|id| change_ids.contains(id))
+    }
+}
+
 impl FetchedHistory {
     /// Returns whether a request may still bring the parent of `child`.
     pub fn can_fetch_parent(&self, child: &Node) -> bool {
@@ -155,6 +162,19 @@ impl<'a> Ancestry<'a> {
         let nodes = (0..).map_while(|index| self.get_ancestor(index));
         nodes
             .take_while(|node| Some(node.rank) > min_rank)
+            .collect()
+    }
+
+    /// Lists the change ids of the known ancestors of `child` that outrank `fork_rank`.
+    pub fn list_branch_changes(&self, child: Node, fork_rank: Option<Rank>) -> Vec<EditId> {
+        let read_parent = |child: &Node| {
+            self.read_node(&child.parent?)
+                .filter(|parent| parent.rank < child.rank)
+        };
+        std::iter::successors(read_parent(&child), read_parent)
+            .take_while(|node| Some(node.rank) > fork_rank)
+            .take(MAX_ANCESTOR_COUNT)
+            .map(|node| node.original.unwrap_or(node.rank.id))
             .collect()
     }
 

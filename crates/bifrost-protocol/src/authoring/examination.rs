@@ -627,14 +627,13 @@ impl Examiner<'_> {
             is_change_redundant(&base, &own, &winner)
                 || own == fork && !is_change_included(&fork, &base, &winner)
         };
-        let lost_ids = self.list_lost_ancestors(own, ancestry, |_| true);
+        let lost_ids = ancestry.list_branch_changes((&own.edit).into(), fork_rank);
         own.is_text_change()
             && !winner.body.deleted
             && [Field::Title, Field::Tags, Field::Synopsis]
                 .into_iter()
                 .all(is_void)
-            && (ancestry.list_ancestors(fork_rank).iter())
-                .all(|node| node.original.is_none_or(|id| !lost_ids.contains(&id)))
+            && (ancestry.list_ancestors(fork_rank).iter()).all(|node| !node.is_merge_of(&lost_ids))
     }
 
     /// Lists the fields in which `own` changes the words of an ancestor since `fork_rank` that

@@ -73,6 +73,7 @@ impl Authoring {
             roles: context.roles.clone(),
             author: context.peer_id(),
             unexamined_keys: self.schedule.list_videos(),
+            has_backlog: self.schedule.has_backlog(),
             are_indexes_stale: self.is_full_scan_due || self.is_full_scan_running,
         }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit, VideoKey};
 use serde::{Deserialize, Serialize};
 
+use super::ancestry::{Ancestry, FetchedHistory};
 use super::own_edit::OwnEdit;
 use super::table::{
     Checkpoint, EditFilter, Entry, IndexItem, State, list_index, read_examined_rank,
@@ -59,6 +60,8 @@ pub struct OutcomeReader {
     pub(super) roles: Arc<RoleTable>,
     pub(super) author: PeerId,
     pub(super) unexamined_keys: BTreeSet<VideoKey>,
+    /// Whether other videos than `unexamined_keys` may await their examination.
+    pub(super) has_backlog: bool,
     /// Whether the indexes may still lack the effect of a revocation.
     pub(super) are_indexes_stale: bool,
 }
@@ -139,7 +142,10 @@ impl OutcomeReader {
                 if !has_imports || own.edit.header.payload.authority == Authority::Unnamed {
                     return Ok(None);
                 }
-                Outcome::Changed
+                match winner.is_some_and(|winner| self.may_have_lost(&own.edit, winner)) {
+                    true => Outcome::Waiting,
+                    false => Outcome::Changed,
+                }
             }
             State::Applied { .. } | State::Waiting => Outcome::Waiting,
         };
@@ -149,6 +155,14 @@ impl OutcomeReader {
             reapplied_as,
             decision: own.decision,
         }))
+    }
+
+    /// Returns whether `winner` awaits its examination, and is not known to descend from `edit`.
+    fn may_have_lost(&self, edit: &VerifiedEdit, winner: &VerifiedEdit) -> bool {
+        (self.has_backlog || self.unexamined_keys.contains(&edit.key()))
+            && Ancestry::new(&*self.reader, &FetchedHistory::default(), winner.into())
+                .find_common_ancestor(*edit.rank())
+                != Some(*edit.rank())
     }
 
     /// Returns whether this peer knows that a moderator rejected the change of `edit`.

@@ -157,9 +157,7 @@ pub(super) fn list_wrongly_reverted_fields(
     if reverted.has_equal_text(base) {
         return Vec::new();
     }
-    let merges = versions.iter().filter(|node| {
-        (node.original.iter().chain(&node.accepted_id)).any(|id| lost_ids.contains(id))
-    });
+    let merges = versions.iter().filter(|node| node.is_merge_of(lost_ids));
     let without_lost_changes = merges
         .filter_map(|node| {
             ancestry

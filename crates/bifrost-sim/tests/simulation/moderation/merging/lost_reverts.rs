@@ -70,3 +70,28 @@ fn reapplied_replacement_of_an_equal_change_is_no_conflict() {
     reapply_change(&mut simulation, |body| body.title = "Replaced".into());
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
+
+#[test]
+fn revert_of_a_reapplied_edit_that_its_author_never_stored_is_a_conflict() {
+    let mut simulation = start_partition(4);
+    simulation.stop(AUTHOR);
+    set_title(&mut simulation, 3, "Spam");
+    set_title(&mut simulation, 4, "Other");
+    simulation.run_for(seconds(120));
+    simulation.stop(3);
+    simulation.stop(4);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(60));
+    let revert = set_title(&mut simulation, AUTHOR, "Video 0");
+    simulation.run_for(seconds(120));
+    simulation.stop(AUTHOR);
+    extend_branch(&mut simulation, 6, 4);
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    for index in [3, AUTHOR] {
+        simulation.start(index);
+        simulation.run_for(seconds(120));
+        assert_eq!(get_title(&simulation, 0, 0), "Spam");
+    }
+    assert_eq!(get_outcome(&simulation, &revert), Outcome::Conflict);
+}

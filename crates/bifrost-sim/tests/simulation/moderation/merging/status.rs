@@ -192,3 +192,15 @@ fn revocation_of_a_rejected_proposal_is_reported() {
     roll_back_peer(&mut simulation, AUTHOR);
     assert!(take_status_event(&mut simulation, &edit));
 }
+
+#[test]
+fn imported_edit_waits_until_its_loss_is_examined() {
+    let mut simulation = start_with_guest(22);
+    let base = add_tag(&mut simulation, 1, "noir");
+    super::super::outcomes::import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    let winner = super::super::outcomes::sign_chain(&simulation, base.clone(), 5, &base.body);
+    (simulation.call(1, |peer| peer.submit_foreign_edit(Edit::clone(&winner)))).unwrap();
+    simulation.run_for(seconds(5));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+}
