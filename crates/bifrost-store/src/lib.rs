@@ -27,6 +27,7 @@ mod maintenance;
 mod migration;
 mod pack;
 mod pack_cache;
+mod positions;
 mod principals;
 mod read_filter;
 mod recovery;
@@ -115,7 +116,7 @@ pub fn open(
     let dictionary = directory::load_dictionary(directory, format)?;
     let shared = Arc::new(recovery::recover_store(directory, format, options)?);
     shared.database.codec.set_dictionary(&dictionary);
-    if format.is_outdated() {
+    if shared.engine.lock().outdated_format.take().is_some() {
         match migration::migrate_store(&shared.database, format) {
             // On a full disk, such a store can be read as it is.
             Err(_) if format.has_principals() => {

@@ -18,12 +18,13 @@ use crate::error::convert_io_error;
 use crate::frame::{Frame, WinnerEntry};
 use crate::index::{Index, Key, get_key_suffix};
 use crate::log::{Address, Log, Scanned, list_segments};
+use crate::positions::{list_unlisted_winners, repair_positions, request_position_check};
 use crate::staging::Shared;
 use crate::transaction::Transaction;
 
 /// The frames or winners in one transaction.
-const TRANSACTION_SIZE: usize = 256;
-const ALL_WINNER_KEYS: RangeInclusive<Key<'static>> =
+pub(crate) const TRANSACTION_SIZE: usize = 256;
+pub(crate) const ALL_WINNER_KEYS: RangeInclusive<Key<'static>> =
     Key::Winner(VideoKey(0))..=Key::Winner(VideoKey(u128::MAX));
 
 /// A file with this prefix and a segment's number exists while the index lacks unreadable frames of it.
@@ -94,6 +95,16 @@ pub(crate) fn recover_store(
             // Closing the store then writes a checkpoint.
             replay_bytes = replay_bytes.max(1);
         }
+        // An earlier release did not detect a restore over newer segments. Before format 4, lookups
+        // are too slow to check each change.
+        if format.is_outdated()
+            && (compute_checksum(index)? != checkpoint.totals.checksum
+                || format.has_principals() && !list_unlisted_winners(index)?.is_empty())
+        {
+            return Err(StoreError::Corrupt(
+                "the totals or the changes do not match the winners".into(),
+            ));
+        }
         Ok(checkpoint)
     });
     let (index, checkpoint) = match (replayed, previous_index) {
@@ -103,12 +114,17 @@ pub(crate) fn recover_store(
             if let (Err(error), false) = (replayed, segments.is_empty()) {
                 tracing::warn!(%error, "rebuilding the store's index from its log");
             }
+            if segments.len() > 1 {
+                request_position_check(directory)?;
+            }
             recovery.rebuild_index(previous_index.as_ref())?
         }
     };
     appender.end = recovery.durable_end.max(checkpoint.totals.log_end);
-    let engine = Engine::new(appender, checkpoint.totals, replay_bytes);
+    let mut engine = Engine::new(appender, checkpoint.totals, replay_bytes);
     let database = Database::new(format.community, log, index);
+    engine.outdated_format = format.is_outdated().then_some(format);
+    repair_positions(&mut engine, &database, &options)?;
     Ok(Shared::new(
         database,
         engine,

@@ -105,3 +105,35 @@ fn rebuild_changes_the_disk_marker_only_if_frames_are_lost() {
     flip_bit(&list_segments(path)[0], 100, 0);
     assert_ne!(rebuild_index(), marker);
 }
+
+#[test]
+fn winners_of_two_restored_histories_are_all_in_the_list_of_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    extend_store(directory.path(), &mut Model::new(6, 300), 1);
+    let newer_backup = copy_store(directory.path());
+    let mut model = Model::new(7, 300);
+    while list_segments(directory.path()).len() < 2 {
+        extend_store(directory.path(), &mut model, 200);
+    }
+    // With this budget, the first segment has the positions of that second one.
+    let mut opened = open_store(newer_backup.path(), u64::MAX);
+    Model::new(8, 300).commit_writes(&mut opened, 1000);
+    opened.handle.close(TIMEOUT).unwrap();
+    assert_eq!(list_segments(newer_backup.path()).len(), 1);
+    restore_files(newer_backup.path(), directory.path(), &[""]);
+    for is_rebuilt_again in [false, false, true] {
+        if is_rebuilt_again {
+            fs::remove_file(directory.path().join("checkpoint")).unwrap();
+        }
+        let opened = open_store(directory.path(), BUDGET_BYTES);
+        assert_totals_match_winners(&opened);
+        let reader = opened.store.get_reader();
+        let changes = reader.list_changes(0, usize::MAX).unwrap();
+        let changed_keys =
+            std::collections::BTreeSet::from_iter(changes.iter().map(|change| change.winner.key.0));
+        let winners = reader.list_winners(ALL_KEYS, usize::MAX).unwrap();
+        let mut keys = winners.iter().map(|winner| winner.key.0);
+        assert!(keys.all(|key| changed_keys.contains(&key)));
+        assert_eq!(changes.len(), changed_keys.len());
+    }
+}

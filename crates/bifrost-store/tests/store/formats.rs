@@ -74,6 +74,32 @@ fn migration_from_format_3_indexes_principals_and_keeps_the_disk_marker() {
 }
 
 #[test]
+fn migration_corrects_totals_that_do_not_match_the_winners() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0");
+    let [(copy, expected), (other_copy, _)] = [201, 202].map(|number| {
+        let copy = copy_store(&source);
+        let mut opened = open_store(copy.path(), u64::MAX);
+        let edit = sign_sample_edit(number);
+        opened.store.write(Write::Winner { edit, unix_ms: 1 });
+        opened.handle.flush(TIMEOUT).unwrap();
+        let checksum = opened.store.get_reader().get_checksum();
+        opened.handle.close(TIMEOUT).unwrap();
+        (copy, checksum)
+    });
+    let get_log_bytes = |path: &Path| crate::list_segments(path)[0].metadata().unwrap().len();
+    assert_eq!(get_log_bytes(copy.path()), get_log_bytes(other_copy.path()));
+    crate::damaged_files::restore_files(other_copy.path(), copy.path(), &["checkpoint"]);
+    crate::damaged_files::restore_files(&source, copy.path(), &["format"]);
+    assert!(
+        open_store(copy.path(), u64::MAX)
+            .store
+            .get_reader()
+            .get_checksum()
+            == expected
+    );
+}
+
+#[test]
 #[ignore = "writes the sample store of a new format to tests/formats/new"]
 fn write_sample_store() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/new");

@@ -1,0 +1,12 @@
+# Open: one `assume-current` does not release restored members that cannot link to each other
+
+**Found by.** A model that tested the operator's tools.
+
+**Symptom.** All 5 members were restored, and 4 could reach only the owner. They stayed `syncing` after its `assume-current`, although the guide said that one command suffices.
+
+**Cause.** A restored peer needs a pull from 3 current members, or from all others.
+
+**Fix.** None. Trusting the one ready member would let a peer go back while an unreachable member has the newer version. The guide now limits that case to
+members that can link to each other; the others need the command on their own peers.
+
+**Test.** `large_community_needs_three_trusted_partners_with_intact_disks` covers the rule.
