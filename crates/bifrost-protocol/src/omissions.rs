@@ -97,7 +97,8 @@ fn find_unlisted_change(
                 false => UNBOUNDED_MS,
             },
         };
-        let entry = part.compute_change_entry()?;
+        let entry = (part.compute_change_entry())
+            .filter(|entry| !roles.is_listed(&revocation.revoked_pages, *entry))?;
         extension
             .can_list(roles, entry)
             .then_some((entry, extension))

@@ -1,12 +1,13 @@
 //! A rollback also holds for the guests' edits that its issuer lacked.
 
-use bifrost_record::{RecordId, Target};
+use bifrost_protocol::store::{Store, Write};
+use bifrost_record::{EndorsementKind, RecordId, Target};
 
 use super::decision_replication::{
     replace_online_peers, set_allowance_blocked, start_with_pending_edit,
 };
 use super::revocations::wait_until_titles;
-use super::rollback::{make_rollback, start_rollback_at};
+use super::rollback::{get_unix_ms, make_rollback, start_rollback_at};
 use super::*;
 
 const ISSUER: usize = 1;
@@ -79,4 +80,69 @@ fn second_endorsement_is_revoked_once_the_first_is_reported_and_an_undo_returns_
         })
     );
     assert_no_version_decreased(&simulation);
+}
+
+#[test]
+fn all_of_250_edits_that_a_rollback_missed_are_listed() {
+    let mut simulation = start_community(SimulationConfig::with_roles(2, 1, 4, 1));
+    simulation.partition(&[vec![0], (1..6).collect()]);
+    let edits = Vec::from_iter((0..250).map(|number| {
+        let edit = submit_edit(&mut simulation, 5, number, "Spam");
+        simulation.wait_until(seconds(60), "an endorsement", |simulation| {
+            simulation.is_showing(1, &edit)
+        });
+        edit
+    }));
+    start_rollback_at(
+        &mut simulation,
+        0,
+        &make_rollback(Target::GuestAllowance, false),
+    )
+    .unwrap();
+    simulation.heal();
+    simulation.run_for(seconds(180));
+    let roles = simulation.get_peer(1).get_roles();
+    assert!(
+        edits
+            .iter()
+            .all(|edit| roles.is_change_rolled_back(edit.get_headers()))
+    );
+    assert!(roles.list_revocations().count() <= 4);
+}
+
+#[test]
+fn backdated_endorsement_of_a_later_edit_does_not_revoke_it() {
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 1, 4, 1).with_catalog(1));
+    let context = simulation.get_signing_context(4, get_unix_ms(&simulation) - 1);
+    simulation.stop(4);
+    start_rollback_at(
+        &mut simulation,
+        0,
+        &make_rollback(Target::GuestAllowance, false),
+    )
+    .unwrap();
+    simulation.run_for(seconds(30));
+    let edit = submit_edit(&mut simulation, 5, 0, "Honest");
+    simulation.wait_until_shown(seconds(30), &edit);
+    let copy = (simulation.get_identity(4)).endorse_edit(
+        &simulation.get_community(),
+        &edit,
+        EndorsementKind::Allowance,
+        context,
+    );
+    let mut store = simulation.get_store(4).clone();
+    store.write(Write::Winner {
+        edit: copy.unwrap(),
+        unix_ms: context.timestamp_ms,
+    });
+    store.close(usize::MAX);
+    simulation.start(4);
+    simulation.run_for(seconds(120));
+    assert!(
+        simulation
+            .get_peer(1)
+            .get_roles()
+            .is_change_rolled_back(edit.get_headers())
+    );
+    wait_until_titles(&mut simulation, &["Honest"]);
 }
