@@ -111,13 +111,17 @@ fn winners_of_two_restored_histories_are_all_in_the_list_of_changes() {
     let directory = tempfile::tempdir().unwrap();
     extend_store(directory.path(), &mut Model::new(6, 300), 1);
     let newer_backup = copy_store(directory.path());
-    let mut model = Model::new(7, 300);
-    while list_segments(directory.path()).len() < 2 {
-        extend_store(directory.path(), &mut model, 200);
-    }
-    // With this budget, the first segment has the positions of that second one.
+    // Each start skips positions, so both histories have equally many starts.
+    let (mut opened, mut model) = (
+        open_store(directory.path(), BUDGET_BYTES),
+        Model::new(7, 3000),
+    );
+    (0..5).for_each(|_| model.commit_writes(&mut opened, 200));
+    opened.handle.close(TIMEOUT).unwrap();
+    assert!(list_segments(directory.path()).len() > 1);
+    // With this budget, the first segment has the positions of those later ones.
     let mut opened = open_store(newer_backup.path(), u64::MAX);
-    Model::new(8, 300).commit_writes(&mut opened, 1000);
+    Model::new(8, 3000).commit_writes(&mut opened, 1000);
     opened.handle.close(TIMEOUT).unwrap();
     assert_eq!(list_segments(newer_backup.path()).len(), 1);
     restore_files(newer_backup.path(), directory.path(), &[""]);
