@@ -25,3 +25,21 @@ fn dismissal_outlasts_a_disk_loss() {
         "known issue: a disk loss undoes a dismissal"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an old conflict stays listed after an equal change")]
+fn old_conflict_ends_after_an_equal_change_that_a_successor_extended() {
+    let mut simulation = start_partition(2);
+    let edit = set_title(&mut simulation, AUTHOR, "Left");
+    set_title(&mut simulation, 6, "Right");
+    heal_partition(&mut simulation);
+    extend_branch(&mut simulation, 6, 20);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    for title in ["Left", "Left and more"] {
+        set_title(&mut simulation, 6, title);
+    }
+    assert!(
+        get_outcome(&simulation, &edit) == Outcome::Included,
+        "known issue: an old conflict stays listed after an equal change"
+    );
+}
