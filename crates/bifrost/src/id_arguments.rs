@@ -5,6 +5,7 @@
 
 use std::any::TypeId;
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -95,6 +96,37 @@ fn parse_arguments(command: Command) -> anyhow::Result<clap::ArgMatches> {
     })
 }
 
+/// Refuses an option that the parser took for a text, as after `-m` and an empty shell variable.
+fn check_text_values(
+    root: &Command,
+    command: &Command,
+    matches: &clap::ArgMatches,
+) -> anyhow::Result<()> {
+    let is_option = |text: &&OsStr| {
+        let mut names = root
+            .get_arguments()
+            .chain(command.get_arguments())
+            .filter_map(Arg::get_long);
+        names.any(|name| **text == *format!("--{name}"))
+            && std::env::args_os().any(|word| word == *text)
+    };
+    for argument in
+        (command.get_arguments()).filter(|argument| argument.is_allow_hyphen_values_set())
+    {
+        if let Some(text) = matches
+            .get_raw(argument.get_id().as_str())
+            .unwrap_or_default()
+            .find(is_option)
+        {
+            let (name, text) = (argument.get_long().unwrap_or_default(), text.display());
+            return Err(Failure::InvalidInput.with_message(format!(
+                "--{name} has no value; if that is meant to be {text}, write --{name}={text}"
+            )));
+        }
+    }
+    Ok(())
+}
+
 impl UnresolvedArguments {
     /// Fails as [`parse_arguments`] does.
     pub fn parse() -> anyhow::Result<Self> {
@@ -114,6 +146,7 @@ impl UnresolvedArguments {
             && let Some(subcommand) = command.find_subcommand(name)
         {
             (command, matches) = (subcommand, subcommand_matches);
+            check_text_values(&root, command, matches)?;
             for argument in command.get_arguments() {
                 let Some(id_type) = IdType::from_argument(argument) else {
                     continue;

@@ -217,6 +217,7 @@ async function loadForm(page) {
 
   async function submit() {
     if (await adoptSubmittedEdit()) return;
+    if (!base && !isProtectChosen && (await fetchDeletion(page.id))?.protected) protect.checked = true;
     const text = fields.getDescription();
     const isUnchanged = base !== null && formatComparable(base) === formatComparable(text);
     // The default of the checkbox alone is no change.

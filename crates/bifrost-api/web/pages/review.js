@@ -112,6 +112,8 @@ async function renderItem(
 export async function renderReviewPage(page) {
   /** Every item since the last Refresh, by edit id, in the order of its appearance. @type {Map<string, ReviewRow>} */
   const rows = new Map();
+  /** Makes the list differ after a Refresh, because its old listeners hold the old rows. */
+  let refreshCount = 0;
   const load = async () => {
     /** @type {{total_count: number, items: ReviewItem[]}} */
     const { total_count, items } = await fetchJson("/v1/review", {
@@ -131,7 +133,7 @@ export async function renderReviewPage(page) {
             h("h2", {}, total_count ? formatCount(total_count, "edit") : "Nothing to review"),
             h(
               "ol",
-              { class: "card list" },
+              { class: "card list", "data-refresh-count": refreshCount },
               await Promise.all([...rows.values()].map((row) => renderItem(row.item, renderRowActions(row)))),
             ),
           ]
@@ -142,6 +144,7 @@ export async function renderReviewPage(page) {
   };
   const clearRows = () => {
     rows.clear();
+    refreshCount += 1;
     requestResync();
   };
   return [

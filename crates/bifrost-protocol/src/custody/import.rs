@@ -127,9 +127,14 @@ impl Custody {
         should_push: bool,
     ) -> ImportResult {
         self.check_import_capacity(context)?;
-        context
-            .take_signing_tokens(signed_rows.iter().flatten().count())
-            .map_err(SubmitError::RateLimited)?;
+        let (now, edit_count) = (context.now, signed_rows.iter().flatten().count());
+        if let Err(delay) = context.take_signing_tokens(edit_count) {
+            // Another batch has used the tokens. The next attempt signs only as many rows as it can.
+            let bucket = context.get_signing_bucket();
+            return Err(SubmitError::RateLimited(
+                bucket.map_or(delay, |bucket| bucket.get_wait(now, 1.0)),
+            ));
+        }
         let mut edits = Vec::new();
         let stage_row = |signed_row: SignedRow| {
             let staged_row =

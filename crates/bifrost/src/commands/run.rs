@@ -110,10 +110,8 @@ fn install_logger(settings: &Settings, is_json: bool) -> anyhow::Result<()> {
         Failure::InvalidInput.with_message(format!("invalid log_filter {filter_text:?}: {error}"))
     })?;
     // The parser takes any other single word for a module's name, which turns the log off.
-    if filter.default_level().is_none()
-        && !filter_text.contains('=')
-        && !filter_text.contains("bifrost")
-    {
+    let is_module = |part: &str| part.is_empty() || part.contains('=') || part.contains("bifrost");
+    if filter.default_level().is_none() && !filter_text.split(',').all(is_module) {
         return Err(Failure::InvalidInput.with_message(format!(
             "invalid log_filter {filter_text:?}: expected off, error, warn, info, debug, trace or MODULE=LEVEL"
         )));

@@ -32,9 +32,9 @@ pub struct Invite {
     /// The role of those who join; `member` needs a moderator
     #[arg(long, default_value = "member", value_parser = ["member", "guest"])]
     role: String,
-    /// How many peers can become members with this ticket
-    #[arg(long = "uses", default_value_t = 1, value_name = "COUNT")]
-    use_count: u32,
+    /// How many peers can become members with this ticket [default: 1]
+    #[arg(long = "uses", value_name = "COUNT")]
+    use_count: Option<u32>,
 }
 
 impl Init {
@@ -59,6 +59,9 @@ impl Join {
 
 impl Invite {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        if self.role == "guest" && self.use_count.is_some() {
+            return Err(Failure::InvalidInput.with_message("--uses cannot limit a guest ticket"));
+        }
         let request = json!({ "role": self.role, "uses": self.use_count });
         let invite = context
             .connect()?

@@ -440,3 +440,43 @@ fn form_changes_no_untouched_field_after_a_reverted_deletion() -> Result<()> {
         }],
     )
 }
+
+#[test]
+fn new_description_keeps_the_protection_of_an_unseen_deletion() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let path = format!("/v1{}", scenario.get_video_route(0));
+            scenario.call_api(
+                MODERATOR,
+                "DELETE",
+                &path,
+                Some(json!({ "protect": false })),
+            )?;
+            open_form(scenario, MODERATOR)?.type_text("title", "Again")?;
+            scenario.patch_video(MODERATOR, 0, json!({ "protect": true }))?;
+            scenario.browser.press_control("Publish")?;
+            let winner = scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Again")?;
+            assert_eq!(winner["protected"], true);
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn review_row_shows_its_decision_after_a_refresh() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            scenario.patch_video(AUTHOR, 0, json!({ "title": "Proposed" }))?;
+            let browser = scenario.show_route(MODERATOR, "/review")?;
+            browser.wait_for_text("Proposed")?;
+            browser.press_control("Refresh")?;
+            std::thread::sleep(std::time::Duration::from_secs(3));
+            browser.press_control("Accept")?;
+            browser.wait_for_text("accepted").map(drop)
+        }],
+    )
+}

@@ -174,13 +174,9 @@ async fn random_pages_have_every_item_once_after_rollbacks_and_undos() -> Result
                     || listing.1 == "edits" && [OWNER, READER].contains(&peer)
             );
             for max_limit in [1, 3, 7] {
-                let mut items =
+                let items =
                     list_all_pages(&cluster, peer, *listing, || rng.random_range(1..=max_limit))
                         .await?;
-                // A history is cut into pages by rank, and each page is sorted by version.
-                if listing.1 == "versions" {
-                    items.sort_by_key(|item| expected_items.iter().position(|other| other == item));
-                }
                 assert_eq!(
                     items, expected_items,
                     "{listing:?} at peer {peer}, limit {max_limit}"

@@ -74,7 +74,11 @@ fn error_in_the_configuration_prints_no_secret() {
 fn invalid_api_address_and_log_level_are_invalid_input() {
     let peer = TestPeer::create();
     peer.run_json(&["init", "--name", "Test"]);
-    for (option, value) in [("--api", "0.0.0.0:1"), ("--log-filter", "verbose")] {
+    for (option, value) in [
+        ("--api", "0.0.0.0:1"),
+        ("--log-filter", "verbose"),
+        ("--log-filter", "warning,lsm_tree=error"),
+    ] {
         let arguments = [
             "run",
             "--stop-on-stdin-close",
@@ -146,4 +150,22 @@ fn command_reads_the_endpoint_file_again_if_a_crash_has_left_it() {
         )
         .unwrap();
     });
+}
+
+#[test]
+fn option_that_would_have_no_effect_is_a_usage_error() {
+    let (peer, video) = (TestPeer::start_founder(), format!("{:040}", 1));
+    for arguments in [
+        &["rollback", "allowance", "--since", "all", "-m", "--preview"][..],
+        &["edit", &video, "--timeout", "0", "--title", "--json"],
+        &["invite", "--role", "guest", "--uses", "1"],
+    ] {
+        assert_eq!(
+            peer.run_command(arguments).status.code(),
+            Some(2),
+            "{arguments:?}"
+        );
+    }
+    peer.run_command(&["edit", &video, "--timeout", "0", "--title=--force"]);
+    assert_eq!(peer.run_json(&["show", &video])["title"], "--force");
 }
