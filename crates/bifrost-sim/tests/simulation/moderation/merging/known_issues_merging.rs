@@ -43,3 +43,24 @@ fn old_conflict_ends_after_an_equal_change_that_a_successor_extended() {
         "known issue: an old conflict stays listed after an equal change"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an undo leaves the conflict of an accepted edit")]
+fn conflict_of_an_accepted_edit_ends_with_the_undo_of_its_cause() {
+    let mut simulation = start_partition(3);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.synopsis += " Mine.";
+        body.tags.push("noir".to_owned());
+    });
+    change_body(&mut simulation, 3, |body| body.tags.truncate(2));
+    submit_fix(&mut simulation, 1, 0, "Fixed", true);
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    let id = roll_back_peer(&mut simulation, 3);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    undo_rollback(&mut simulation, &id);
+    assert!(
+        get_outcome(&simulation, &edit) == Outcome::Changed,
+        "known issue: an undo leaves the conflict of an accepted edit"
+    );
+}
