@@ -1,5 +1,6 @@
 //! Tests of the store through its public interface, against an in-memory model.
 
+mod absences;
 mod atomic_groups;
 mod corruption;
 mod crash;
