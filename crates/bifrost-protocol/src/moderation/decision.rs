@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bifrost_record::{
     Body, EditId, EditKind, EndorsementKind, PeerId, Signed, Validity, VerifiedEdit, decode,
-    encode, format_acceptance_summary, merge_edit,
+    encode, format_acceptance_summary, merge_edit, remove_undone_changes,
 };
 
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
@@ -201,7 +201,7 @@ impl Moderation {
         winner: Option<&VerifiedEdit>,
     ) -> Result<Body, CommandError> {
         let read_parent = |id| {
-            (base.filter(|base| base.id() == id))
+            (base.clone().filter(|base| base.id() == id))
                 .or_else(|| context.reader.get_edit(&id).ok()?)
                 .or_else(|| {
                     (self.get_reviewed_edit(context, &id).ok()).filter(|edit| edit.id() == id)
@@ -210,10 +210,25 @@ impl Moderation {
         };
         let parent = edit.parent().map(read_parent).transpose()?;
         let merge = merge_edit(edit, parent.as_ref(), winner);
-        match merge.conflicts.is_empty() {
-            true => Ok(merge.body),
-            false => Err(CommandError::Merge(ConflictCause::Overlap(merge.conflicts))),
+        if !merge.conflicts.is_empty() {
+            return Err(CommandError::Merge(ConflictCause::Overlap(merge.conflicts)));
         }
+        // Accepting an ancestor afterwards would publish the text that `edit` has removed.
+        let mut ancestor = parent.clone();
+        while let Some(queued) =
+            ancestor.filter(|ancestor| self.find_queued_change(&ancestor.id()).is_some())
+        {
+            ancestor = queued.parent().and_then(|id| read_parent(id).ok());
+            let (empty, changed) = (Body::default(), &queued.body);
+            let base = ancestor.as_ref().map_or(&empty, |base| &base.body);
+            if !remove_undone_changes(base, changed, &edit.body).has_equal_text(changed) {
+                return Err(CommandError::Conflict(format!(
+                    "the edit replaces text of edit {}, which awaits review; decide that one first",
+                    queued.id()
+                )));
+            }
+        }
+        Ok(merge.body)
     }
 
     /// `edit` is the decided edit, if this peer holds it.

@@ -258,3 +258,29 @@ fn rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_was_unprotected_sinc
     roll_back_key(&mut simulation, MODERATOR, false);
     wait_until_titles(&mut simulation, &["By the owner"]);
 }
+
+#[test]
+fn edit_is_not_accepted_before_the_queued_edit_that_it_undoes() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 5).with_catalog(1));
+    simulation.partition(&[vec![0], (1..5).collect()]);
+    let key = simulation.get_peer_id(4);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Blocked))).unwrap();
+    let mistake = set_title(&mut simulation, 4, "Mistake");
+    let correction = set_title(&mut simulation, 4, "Video 0");
+    simulation.heal();
+    wait_until_queued(
+        &mut simulation,
+        seconds(120),
+        &[0],
+        &[&mistake, &correction],
+    );
+    let error = super::decisions::decide_review(&mut simulation, 0, &correction, true).unwrap_err();
+    assert!(
+        error.to_string().contains(&mistake.id().to_string()),
+        "{error}"
+    );
+    for edit in [&mistake, &correction] {
+        super::decisions::decide_review(&mut simulation, 0, edit, true).unwrap();
+    }
+    assert_eq!(get_title(&simulation, 1, 0), "Video 0");
+}
