@@ -1,0 +1,43 @@
+# Tests that had been weakened
+
+A model that reviewed the history up to `d705d4c` found 20 changes that made a test or a checker accept more. Another model, which wrote none
+of them, judged each one. "Strict" below means the old rule, put back into the sweep on the product of `658a33b`.
+
+## Restored
+
+| Change | Test or check | Result |
+|---|---|---|
+| `e29d9a5` | The testbed ignored a lost removal, and took any child of an equivalent edit as a successor | Every part of a change counts again. The old comparison of word sets failed if another edit added a removed word elsewhere, so the check now compares triples of tokens. A successor must lack the change |
+| `d9225f6` | The test of a reapplication after a deletion was rewritten, which left that rule untested | The old expectation was wrong: it let a lost creation replace a deletion. `tag_removal_is_a_conflict_if_a_reapplication_restores_the_tag_after_a_deletion` tests the rule; without the rule its steps give `changed`. The rule matters only if the author is offline from the deletion until the reapplication |
+| `76ab316` | The sweep guessed the order of role records | It reads the real order of the writes |
+| `76ab316`, `53bff90` | Two deleted tests | `wiped_peer_dials_the_members_that_it_needs_beyond_its_link_targets` and `backlog_of_a_heavy_requester_delays_no_new_edit` are back, and pass. The second omits the count of paced edits, because the pacing is gone |
+
+## The old rule was wrong, and the replacement was looser than needed
+
+| Change | Test or check | Why the old rule was wrong | Now |
+|---|---|---|---|
+| `5e20bfe` | A withheld edit reached all 25 peers in 400 ms; then 20 in 300 ms, and all 3 s later | The withholder's children need a batched announcement. With 8 seeds and 2 authors, 6 runs met the old limit, and all ended in 900 ms | All 1 s later |
+| `0bb85d0` | All 16 slow survivors became roots; then one at each site | A claim depends on the region's roots and on an estimate of the uplink. One of 6 seeds has 15 roots, also 5 minutes later; I did not trace which condition applies | One at each site, and at least 14 |
+| `bd2fed2` | Two relayed requests may cost 60 ms more work, and 20 ms more staleness | The old limit is the sender's quota, but the total includes the answers, on an honest link. They cost about 45 ms for a guest and for a member alike. I tried an eightfold base cost for these requests: the guest then met the old limit, and the member's total did not change, so I reverted it | 35 ms more work; the largest excess is 30 ms |
+| `63b802b` | After a disk loss, any revocation of a winner excused any fall | Strict, seed 115 fails: the peer has no version of a video whose winner was revoked. A generation cannot be vouched for without a member | A revocation excuses only a lower rank under a higher generation, or no version |
+| `63b802b`, `3c15733` | `waiting` was true with any higher own edit, or any foreign acceptance | A reapplication does wait for a higher own edit that needs an endorsement. Strict, seeds 0..4600 pass, so that is rare | A proposal or a rejected edit is no excuse, and neither is an acceptance |
+| `3c15733`, `ff85236` | Any own edit, and a later edit of the same parent, excused a missing word | Strict, seeds 1815 and 3032 fail. In the first, a guest's pending deletion follows its own edit; I did not trace the second | The excuse for an edit of the same parent is gone. An own edit counts if it is not revoked, or was ever valid |
+
+## The old rule was wrong, and the replacement stays
+
+| Change | Test or check | Evidence |
+|---|---|---|
+| `4288227` | A rollback with silent neighbors is signed in 35 s, not 25 s | It takes 30.1 s. The lookup asks no further neighbor after 15 s, but awaits its last request, whose timeout of 10 s has doubled. To abandon that request on a slow link would restore too old a version. Asking all 8 neighbors takes at least 80 s, which the test detects |
+| `3c15733` | The winner may build on a higher protected fix than the highest held one | The rules differ only if no disk has that higher fix as a valid edit. Strict, seed 3196 fails, in which two moderators fix one video at once, and seven disks are then replaced |
+| `c6c400a`, `f9e1439` | A rollback's period ends at the signer's clock, if that is below the record's date | A signer skips dates that are revoked for it, and the skipped time is no part of the period. The rules are equal otherwise. Strict, seeds 0..4600 pass, so this rests on the code alone |
+| `4454575` | A removed moderator's fix is refused only once the pages of the removal have arrived | Without the kept list, a late fix cannot be told from a kept one, and refusing both makes newcomers disagree with the others. `peers_agree_before_and_after_the_missing_page_of_a_block_arrives` requires that the late edit goes when the page arrives |
+| `18d760a` | `--check-interval-factor` | The default is unchanged. The factor 40 is advised only for one peer per shard, which is then checked as often as one of 40 peers in a shard |
+| `dba49b8` | The qBittorrent test expects `too_few_votes`, not `fair` | One exact value for another: a verdict needs several votes, and the test has two peers |
+
+## The old rule was wrong, and no rule on real processes can be as strict
+
+| Change | Test or check | Evidence, and what covers the rest |
+|---|---|---|
+| `4288227` | After the start of a rollback, a peer may fall below a guest's edit | A peer that holds only the ring's endorsement must hide the edit, and the history does not show which one it holds. The sweep's `NoRankRegression` checks each copy with its endorsement |
+| `0952733` | The audit compares only versions shown before its final reads, and retries an unlisted `waiting` edit | A later reapplication outranks a winner that was read earlier. An edit that stays unlisted still fails the run. A short gap is covered by `replaced_change_that_waits_for_history_is_reported` |
+| `fcf5631` | The catch-up time omits a video whose first observation is of a later edit | Its version at readiness is unknown. The old figure counted it as stale, and the new one as current, so it can be too low. No check depends on it |
