@@ -8,6 +8,7 @@
 knew only generations from a revocation, an edit or a member.
 
 **Fix.** The checker accepts such a generation only if another peer has stored it, neither the taker nor any of its neighbors is a member,
-and the taker has run for 45 s.
+and the taker has run for 45 s. A later fix lets any peer take a guest's generation while it recovers from a disk loss, after which 2 of
+seeds 0..1500 failed. The checker accepts that until the peer is first ready, again only if another peer has stored the generation.
 
 **Test.** `every_generation_has_a_cause_in_seed_3971`.

@@ -19,7 +19,7 @@ of them, judged each one. "Strict" below means the old rule, put back into the s
 | `5e20bfe` | A withheld edit reached all 25 peers in 400 ms; then 20 in 300 ms, and all 3 s later | The withholder's children need a batched announcement. With 8 seeds and 2 authors, 6 runs met the old limit, and all ended in 900 ms | All 1 s later |
 | `0bb85d0` | All 16 slow survivors became roots; then one at each site | A claim depends on the region's roots and on an estimate of the uplink. One of 6 seeds has 15 roots, also 5 minutes later; I did not trace which condition applies | One at each site, and at least 14 |
 | `bd2fed2` | Two relayed requests may cost 60 ms more work, and 20 ms more staleness | The old limit is the sender's quota, but the total includes the answers, on an honest link. They cost about 45 ms for a guest and for a member alike. I tried an eightfold base cost for these requests: the guest then met the old limit, and the member's total did not change, so I reverted it | 35 ms more work; the largest excess is 30 ms |
-| `63b802b` | After a disk loss, any revocation of a winner excused any fall | Strict, seed 115 fails: the peer has no version of a video whose winner was revoked. A generation cannot be vouched for without a member | A revocation excuses only a lower rank under a higher generation, or no version |
+| `63b802b` | After a disk loss, any revocation of a winner excused any fall | A revocation lowers the rank, and a generation needs a member's voucher. But the excuse also hid a bug: in seed 115 a wiped peer lost the generation of a removed description, which has since been fixed | A revocation excuses only a lower rank under a higher generation. The excuse for an unreachable member stays |
 | `63b802b`, `3c15733` | `waiting` was true with any higher own edit, or any foreign acceptance | A reapplication does wait for a higher own edit that needs an endorsement. Strict, seeds 0..4600 pass, so that is rare | A proposal or a rejected edit is no excuse, and neither is an acceptance |
 | `3c15733`, `ff85236` | Any own edit, and a later edit of the same parent, excused a missing word | Strict, seeds 1815 and 3032 fail. In the first, a guest's pending deletion follows its own edit; I did not trace the second | The excuse for an edit of the same parent is gone. An own edit counts if it is not revoked, or was ever valid |
 
@@ -30,6 +30,7 @@ of them, judged each one. "Strict" below means the old rule, put back into the s
 | `4288227` | A rollback with silent neighbors is signed in 35 s, not 25 s | It takes 30.1 s. The lookup asks no further neighbor after 15 s, but awaits its last request, whose timeout of 10 s has doubled. To abandon that request on a slow link would restore too old a version. Asking all 8 neighbors takes at least 80 s, which the test detects |
 | `3c15733` | The winner may build on a higher protected fix than the highest held one | The rules differ only if no disk has that higher fix as a valid edit. Strict, seed 3196 fails, in which two moderators fix one video at once, and seven disks are then replaced |
 | `c6c400a`, `f9e1439` | A rollback's period ends at the signer's clock, if that is below the record's date | A signer skips dates that are revoked for it, and the skipped time is no part of the period. The rules are equal otherwise. Strict, seeds 0..4600 pass, so this rests on the code alone |
+| `7b3f73d` | The sweep ends `syncing` at a peer that lacks partners after a disk loss | That peer must wait without a timeout, or it could show an older version. The scenario counts the members that are ready itself, so any other stuck peer fails. `Coverage` reports 650 overrides in 4,000 seeds |
 | `4454575` | A removed moderator's fix is refused only once the pages of the removal have arrived | Without the kept list, a late fix cannot be told from a kept one, and refusing both makes newcomers disagree with the others. `peers_agree_before_and_after_the_missing_page_of_a_block_arrives` requires that the late edit goes when the page arrives |
 | `18d760a` | `--check-interval-factor` | The default is unchanged. The factor 40 is advised only for one peer per shard, which is then checked as often as one of 40 peers in a shard |
 | `dba49b8` | The qBittorrent test expects `too_few_votes`, not `fair` | One exact value for another: a verdict needs several votes, and the test has two peers |

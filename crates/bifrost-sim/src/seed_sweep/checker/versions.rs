@@ -18,6 +18,8 @@ const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
 #[derive(Clone, Default)]
 struct PeerHistory {
     start_time: Duration,
+    /// Whether the peer has lost its disk, and has not been ready since.
+    is_recovering: bool,
     /// The last version shown since the disk was replaced.
     shown: BTreeMap<VideoId, Version>,
     /// The edits shown since then that the peer's role records have never invalidated.
@@ -87,6 +89,7 @@ impl VersionChecker {
 
     pub fn record_disk_loss(&mut self, index: usize) {
         (self.peers.iter_mut()).for_each(|peer| peer.recoverable.clear());
+        self.peers[index].is_recovering = true;
         self.peers[index].shown.clear();
         self.peers[index].unrevoked_edits.clear();
     }
@@ -142,9 +145,8 @@ impl VersionChecker {
                 })
             };
             let holders = &self.generation_holders[&(video, generation)];
-            let is_taken_without_member = || {
-                holders.len() > 1
-                    && simulation.get_time() >= self.peers[index].start_time + VOUCHER_TIMEOUT
+            let is_guest_without_member = || {
+                simulation.get_time() >= self.peers[index].start_time + VOUCHER_TIMEOUT
                     && (simulation.list_neighbors(index).into_iter().chain([index]))
                         .all(|peer| !disk.oracle.is_member(ledger.keys[peer]))
             };
@@ -153,7 +155,8 @@ impl VersionChecker {
                     && (is_derived
                         || is_signed()
                         || holders.iter().any(is_vouched)
-                        || is_taken_without_member()),
+                        || holders.len() > 1
+                            && (self.peers[index].is_recovering || is_guest_without_member())),
                 GenerationHasCause,
                 "peer {index} takes generation {generation:#x} of video {} in epoch {:#x}, after {}",
                 format_video(video),
@@ -224,6 +227,7 @@ impl VersionChecker {
         ledger: &Ledger,
         index: usize,
     ) -> CheckResult {
+        self.peers[index].is_recovering = false;
         for video in self.peers[index].shown.keys() {
             let version = Version::read_durable(simulation, ledger, index, *video);
             self.peers[index].check_version(ledger, index, *video, &version)?;
@@ -231,12 +235,10 @@ impl VersionChecker {
         for (video, shown, winners) in std::mem::take(&mut self.peers[index].recoverable) {
             let version = Version::read_durable(simulation, ledger, index, video);
             let min_rank = winners.iter().map(|winner| winner.rank).min();
-            // A revocation can lower the rank under a higher generation, or leave no version.
+            // A revocation can lower the rank, but only under a higher generation.
             let is_revoked = winners.iter().any(|winner| ledger.was_ever_revoked(winner));
             require!(
-                (version.is_at_least(&shown)
-                    || is_revoked && version.copy.is_none()
-                    || !can_reach_member(simulation, ledger, index))
+                (version.is_at_least(&shown) || !can_reach_member(simulation, ledger, index))
                     && (version.get_rank() >= min_rank.min(shown.get_rank()) || is_revoked),
                 NoRegressionAfterDiskLoss,
                 "peer {index} is ready with {}, after {}",

@@ -1,5 +1,6 @@
 //! Which edits count as older than the period of a rollback.
 
+use bifrost_protocol::authoring::Outcome;
 use bifrost_protocol::authority::{CommandError, RollbackRequest};
 
 use super::revocations::{get_target, wait_until_titles};
@@ -154,14 +155,22 @@ fn rollback_keeps_an_unreceived_edit_that_a_new_member_wrote_as_a_guest() {
 fn earlier_dated_proposal_that_reached_the_queue_in_the_period_is_ambiguous() {
     let mut simulation = start_community(SimulationConfig::with_members(6, 5).with_catalog(1));
     submit_chain(&mut simulation, 0, &[(0, "Protected")]);
-    let request = begin_period(&simulation, 2);
+    let mut request = begin_period(&simulation, 2);
     simulation.set_clock_offset(2, -HOUR_MS);
-    submit_edit(&mut simulation, 2, 0, "Spam");
+    let proposal = submit_edit(&mut simulation, 2, 0, "Spam");
     simulation.run_for(seconds(30));
     let result = start_rollback(&mut simulation, &request);
     assert!(
         matches!(result, Err(CommandError::Conflict(_))),
         "{result:?}"
+    );
+    request.since_ms -= 2 * HOUR_MS as u64;
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(20));
+    assert!(super::review::list_queue(&simulation, 0).is_empty());
+    assert_eq!(
+        super::merging::get_outcome(&simulation, &proposal),
+        Outcome::Revoked
     );
 }
 
