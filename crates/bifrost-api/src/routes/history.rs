@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bifrost_protocol::authoring::Outcome;
+use bifrost_protocol::authoring::{Outcome, check_own_headers};
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::sync::{
@@ -426,6 +426,14 @@ async fn find_other_authors_version(
                     return Ok(version);
                 }
                 previous_version.get_or_insert_with(|| version.clone());
+            } else if version.author() != winner.author()
+                && check_own_headers(&roles, &version).is_valid_if_stored()
+            {
+                // Skipping it would drop its change, and restoring it would publish revoked text.
+                return Err(CommandError::Conflict(format!(
+                    "the last version by another author, {}, builds on a revoked edit; name the edit_id to restore",
+                    version.id()
+                )).into());
             }
             child = version;
         }

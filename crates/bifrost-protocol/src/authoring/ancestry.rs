@@ -68,6 +68,16 @@ impl Node {
     pub fn is_merge_of(&self, change_ids: &[EditId]) -> bool {
         (self.original.iter().chain(&self.accepted_id)).any(|id| change_ids.contains(id))
     }
+
+    /// Returns whether this version may repeat the change of `other`. A shared reapplication names
+    /// only the last of its author's edits.
+    pub fn may_repeat_change(&self, other: &Node) -> bool {
+        self.is_merge_of(&[other
+            .original
+            .or(other.accepted_id)
+            .unwrap_or(other.rank.id)])
+            || self.original.is_some() && self.author == other.author
+    }
 }
 
 impl FetchedHistory {
@@ -165,8 +175,8 @@ impl<'a> Ancestry<'a> {
             .collect()
     }
 
-    /// Lists the change ids of the known ancestors of `child` that outrank `fork_rank`.
-    pub fn list_branch_changes(&self, child: Node, fork_rank: Option<Rank>) -> Vec<EditId> {
+    /// Lists the known ancestors of `child` that outrank `fork_rank`.
+    pub fn list_branch_changes(&self, child: Node, fork_rank: Option<Rank>) -> Vec<Node> {
         let read_parent = |child: &Node| {
             self.read_node(&child.parent?)
                 .filter(|parent| parent.rank < child.rank)
@@ -174,7 +184,6 @@ impl<'a> Ancestry<'a> {
         std::iter::successors(read_parent(&child), read_parent)
             .take_while(|node| Some(node.rank) > fork_rank)
             .take(MAX_ANCESTOR_COUNT)
-            .map(|node| node.original.unwrap_or(node.rank.id))
             .collect()
     }
 

@@ -17,6 +17,18 @@ fn list_damaged_edits(reader: &dyn StoreReader) -> Result<Vec<VerifiedEdit>, Sto
         .collect())
 }
 
+fn is_outranked(reader: &dyn StoreReader, edit: &VerifiedEdit) -> bool {
+    matches!(reader.get_winner(edit.key()), Ok(Some(winner)) if winner.rank() > edit.rank())
+}
+
+fn mark_recalled_edit(context: &mut Context, edit: &VerifiedEdit) {
+    let record = MergeRecord {
+        is_recalled: true,
+        ..MergeRecord::default()
+    };
+    context.write(record.to_write(edit.key(), &edit.id()));
+}
+
 impl Authoring {
     /// Starts to follow the own `edit` if it has no intact entry. The examination then finds what
     /// became of it, as after a restored backup.
@@ -25,6 +37,8 @@ impl Authoring {
             return;
         }
         match Entry::read(&*context.reader, edit.key(), &edit.id()) {
+            // The lost entry may have recorded a dismissal.
+            Ok(None) if is_outranked(&*context.reader, edit) => mark_recalled_edit(context, edit),
             Ok(None) => {}
             Err(StoreError::Corrupt(_)) => {
                 // This also deletes the corrupt value if it is that of a settled entry.
@@ -41,11 +55,7 @@ impl Authoring {
 
     /// Like [`Self::recover_entry`], but if `edit` has lost, only its user can publish it again.
     pub(crate) fn track_recalled_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
-        let record = MergeRecord {
-            is_recalled: true,
-            ..MergeRecord::default()
-        };
-        context.write(record.to_write(edit.key(), &edit.id()));
+        mark_recalled_edit(context, edit);
         self.recover_entry(context, edit);
         if context.roles.check_edit(edit) == Validity::Proposal {
             // A moderator answers the offer with its decision, if there is one.

@@ -50,7 +50,7 @@ pub(super) struct Examination {
     pub updates: Vec<(Entry, Option<State>)>,
     /// The new value of the video's record.
     pub examined_rank: Option<Rank>,
-    /// The own edits that became, or ceased to be, the winner.
+    /// The own edits that became, or ceased to be, the winner, and the superseded ones without an entry.
     pub visibility_changes: Vec<EditId>,
     /// The winner that was examined before.
     pub previous_id: Option<EditId>,
@@ -159,6 +159,10 @@ impl Examiner<'_> {
             if needs_write {
                 let stored_state = own.stored_entry.as_ref().map(|entry| entry.state.clone());
                 examination.updates.push((entry, stored_state));
+            } else if own.stored_entry.is_none()
+                && winner.as_ref().map(VerifiedEdit::id) != Some(entry.rank.id)
+            {
+                examination.visibility_changes.push(entry.rank.id);
             }
         }
         let Some(transition) = transition else {
@@ -174,7 +178,7 @@ impl Examiner<'_> {
             examination.previous_id = examined_rank.map(|rank| rank.id);
             let versions = previous.iter().chain(&winner);
             let own_versions = versions.filter(|edit| edit.author() == self.author);
-            examination.visibility_changes = own_versions.map(VerifiedEdit::id).collect();
+            (examination.visibility_changes).extend(own_versions.map(VerifiedEdit::id));
         }
         examination.plan = transition.rebase.into_plan();
         Ok(examination)
@@ -606,8 +610,8 @@ impl Examiner<'_> {
         })
     }
 
-    /// Returns whether `own` only restores the text of the fork, over lost ancestors that no version
-    /// since has reapplied. Whatever the winner has at that position is then another author's change.
+    /// Returns whether `own` only restores the text of the fork, over lost changes that the winner's
+    /// branch does not share. Whatever the winner has at that position is then another author's change.
     fn undoes_only_lost_text(
         &self,
         own: &OwnEdit,
@@ -627,13 +631,17 @@ impl Examiner<'_> {
             is_change_redundant(&base, &own, &winner)
                 || own == fork && !is_change_included(&fork, &base, &winner)
         };
-        let lost_ids = ancestry.list_branch_changes((&own.edit).into(), fork_rank);
+        let lost_nodes = ancestry.list_branch_changes((&own.edit).into(), fork_rank);
+        let shares_change = |node: &Node| {
+            (lost_nodes.iter())
+                .any(|lost| node.may_repeat_change(lost) || lost.may_repeat_change(node))
+        };
         own.is_text_change()
             && !winner.body.deleted
             && [Field::Title, Field::Tags, Field::Synopsis]
                 .into_iter()
                 .all(is_void)
-            && (ancestry.list_ancestors(fork_rank).iter()).all(|node| !node.is_merge_of(&lost_ids))
+            && !ancestry.list_ancestors(fork_rank).iter().any(shares_change)
     }
 
     /// Lists the fields in which `own` changes the words of an ancestor since `fork_rank` that

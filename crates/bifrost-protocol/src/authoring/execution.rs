@@ -67,6 +67,7 @@ impl Authoring {
                     for (key, result) in results {
                         this.handle_examination(context, key, result);
                     }
+                    this.schedule.finish_batch();
                     this.is_job_running = false;
                     this.start_authoring_job(context);
                 },

@@ -34,6 +34,7 @@ use crate::store::StoreError;
 use crate::{Context, Event};
 use notification::{WinnerLog, compute_revocation_digest};
 pub use outcome::{Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
+pub use own_edit::check_own_headers;
 pub use resolution::Resolution;
 use schedule::{Scan, Schedule};
 pub use submit::{Change, EditRequest};
@@ -132,6 +133,10 @@ impl Component for Authoring {
             let after_position = checkpoint.position;
             (self.schedule).add_scan(Scan::Changes { after_position });
             self.apply_roles_to_authoring(context);
+            if self.revocation_digest.is_some() {
+                // The change order does not list the videos that lost their winner.
+                self.schedule_absence_scan(context);
+            }
         }
         Ok(())
     }
@@ -231,9 +236,22 @@ impl Authoring {
     }
 
     pub(crate) fn handle_absence_for_authoring(&mut self, context: &mut Context, key: VideoKey) {
-        if self.checkpoint.is_some() && read_examined_rank(&*context.reader, key) != Ok(None) {
+        let Some(checkpoint) = self.checkpoint else {
+            return;
+        };
+        if read_examined_rank(&*context.reader, key) != Ok(None)
+            || checkpoint.has_imports && self.schedule.has_capacity()
+        {
             self.examine_own_edits(context, key);
+        } else if checkpoint.has_imports {
+            self.schedule_absence_scan(context);
         }
+    }
+
+    fn schedule_absence_scan(&mut self, context: &mut Context) {
+        let first_key = VideoKey(0);
+        self.schedule.add_scan(Scan::Absences { first_key });
+        self.resume_authoring(context);
     }
 
     /// Starts to follow `edit`, which this peer has just signed on `parent` for its user.

@@ -27,7 +27,7 @@ pub(super) struct OwnEdit {
 }
 
 /// Returns the validity of `edit` without the headers that it carries.
-pub(super) fn check_own_headers(roles: &RoleTable, edit: &VerifiedEdit) -> Validity {
+pub fn check_own_headers(roles: &RoleTable, edit: &VerifiedEdit) -> Validity {
     roles.check_headers(EditHeaders {
         carried: &[],
         ..edit.get_headers()

@@ -26,6 +26,10 @@ pub(super) struct Schedule {
     deferred: BTreeMap<VideoKey, Deferral>,
     /// The position in the store's change order after which winners are not queued.
     backlog_position: Option<u64>,
+    /// The first key of the videos without a winner that are to be queued.
+    absence_key: Option<VideoKey>,
+    /// The videos of the running examination.
+    running_keys: Vec<VideoKey>,
     /// The indexes whose videos are to be queued, each with a cursor.
     index_scans: Vec<(EditFilter, Vec<u8>)>,
 }
@@ -48,6 +52,7 @@ pub(super) struct Deferral {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Scan {
     Changes { after_position: u64 },
+    Absences { first_key: VideoKey },
     Index(EditFilter, Vec<u8>),
 }
 
@@ -72,15 +77,24 @@ impl Scan {
         has_imports: bool,
     ) -> Result<ScanPage, StoreError> {
         let mut page = ScanPage::default();
+        let is_tracked =
+            |key: &VideoKey| has_imports || read_examined_rank(reader, *key) != Ok(None);
         match self {
             Self::Changes { after_position } => {
                 let changes = reader.list_changes(*after_position, SCAN_PAGE_LENGTH)?;
-                let keys = (changes.iter().map(|change| change.winner.key))
-                    .filter(|key| has_imports || read_examined_rank(reader, *key) != Ok(None));
+                let keys = (changes.iter().map(|change| change.winner.key)).filter(is_tracked);
                 page.keys = keys.collect();
                 page.next_scan = changes.last().map(|change| Self::Changes {
                     after_position: change.position,
                 });
+            }
+            Self::Absences { first_key } => {
+                let absences = reader.list_absences(*first_key, SCAN_PAGE_LENGTH)?;
+                let keys = absences.generations.iter().map(|(key, _)| *key);
+                page.keys = keys.filter(is_tracked).collect();
+                page.next_scan = absences
+                    .next_key
+                    .map(|first_key| Self::Absences { first_key });
             }
             Self::Index(filter, cursor) => {
                 for item in list_index(reader, *filter, cursor, SCAN_PAGE_LENGTH)? {
@@ -119,9 +133,15 @@ impl Schedule {
         self.queue.is_empty() && self.deferred.is_empty() && self.backlog_position.is_none()
     }
 
-    /// Lists the videos that are queued or deferred.
+    /// Lists the videos that are queued, deferred or being examined.
     pub fn list_videos(&self) -> BTreeSet<VideoKey> {
-        (self.queue.iter().chain(self.deferred.keys()).copied()).collect()
+        (self
+            .queue
+            .iter()
+            .chain(self.deferred.keys())
+            .chain(&self.running_keys)
+            .copied())
+        .collect()
     }
 
     pub fn has_index_scan(&self, filter: EditFilter) -> bool {
@@ -147,6 +167,10 @@ impl Schedule {
                 let position = self.backlog_position.get_or_insert(after_position);
                 *position = after_position.min(*position);
             }
+            Scan::Absences { first_key } => {
+                let key = self.absence_key.get_or_insert(first_key);
+                *key = first_key.min(*key);
+            }
             Scan::Index(filter, cursor) => {
                 match self
                     .index_scans
@@ -168,9 +192,11 @@ impl Schedule {
         }
         let changes =
             (self.backlog_position.take()).map(|after_position| Scan::Changes { after_position });
-        changes.or_else(|| {
-            (self.index_scans.pop()).map(|(filter, cursor)| Scan::Index(filter, cursor))
-        })
+        changes
+            .or_else(|| {
+                (self.index_scans.pop()).map(|(filter, cursor)| Scan::Index(filter, cursor))
+            })
+            .or_else(|| (self.absence_key.take()).map(|first_key| Scan::Absences { first_key }))
     }
 
     /// Removes the next videos to examine, each with the history that was fetched for it.
@@ -191,7 +217,12 @@ impl Schedule {
                 None => batch.push((key, Arc::default())),
             }
         }
+        self.running_keys = batch.iter().map(|(key, _)| *key).collect();
         batch
+    }
+
+    pub fn finish_batch(&mut self) {
+        self.running_keys.clear();
     }
 
     pub fn get_deferral(&mut self, key: VideoKey) -> &mut Deferral {

@@ -246,11 +246,12 @@ impl AuthorityComponent {
         Ok(())
     }
 
-    /// Revokes the endorsement of `edit`, which a moderator has rejected.
+    /// Revokes the endorsement of the rejected `edit`, or its header if it has none.
     pub(crate) fn revoke_endorsement(&mut self, context: &mut Context, edit: &VerifiedEdit) {
-        let Some(part) = edit.get_headers().get_endorsement_part() else {
-            return;
-        };
+        let headers = edit.get_headers();
+        let part = headers
+            .get_endorsement_part()
+            .unwrap_or(headers.get_header_part());
         let target = match part.kind {
             PartKind::Endorsement(EndorsementKind::Allowance) => Target::GuestAllowance,
             // The owner's peer does the same once it has the rejection.

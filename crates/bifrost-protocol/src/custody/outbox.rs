@@ -485,18 +485,20 @@ impl Custody {
         }
     }
 
-    /// Finishes the batch if it is saved, and tells the user of an interactive one.
+    /// Finishes the batch if it is saved. The user is told of that, and of each step of an interactive one.
     fn report_batch_progress(&mut self, context: &mut Context, number: BatchNumber) {
         let batch = &self.outbox.batches[&number];
-        let interactive_id = (batch.ids.first().copied()).filter(|_| batch.ids.len() == 1);
-        if batch.is_durable && batch.custodians.len() >= REQUIRED_ACKNOWLEDGEMENTS {
+        let is_saved = batch.is_durable && batch.custodians.len() >= REQUIRED_ACKNOWLEDGEMENTS;
+        if is_saved || batch.priority == Priority::Interactive {
+            for id in &batch.ids {
+                context.emit(Event::EditStatusChanged(*id));
+            }
+        }
+        if is_saved {
             context.metrics.add("own_edits", "saved", batch.ids.len());
             self.outbox.batches.remove(&number);
             context.write_metadata(Table::Outbox, &number.to_be_bytes(), None);
             self.schedule_dispatch(context);
-        }
-        if let Some(id) = interactive_id {
-            context.emit(Event::EditStatusChanged(id));
         }
     }
 

@@ -1,7 +1,8 @@
 //! What a holder does for a pending edit or a proposal while it waits.
 //!
 //! Anti-entropy does not carry such an edit, so only its holders have it. While the author is no
-//! neighbor, a custodian requests its review and its endorsement. Every holder *renews* custody:
+//! neighbor, a custodian requests its review and its endorsement. It requests the review of an older
+//! edit in any case, because the author may have lost it. Every holder *renews* custody:
 //! it gives a copy to each neighbor that lost its disk, and to one more peer at fixed ages.
 
 use std::collections::BTreeMap;
@@ -232,16 +233,22 @@ impl Custody {
         let age_ms = context.unix_ms - holding.since_ms;
         let is_author_present =
             edit.author() == context.peer_id() || context.find_link(&edit.author()).is_some();
-        if !is_author_present {
+        let is_overdue = Duration::from_millis(age_ms) > RETRY_PERIOD;
+        // An author that restored a backup is present without the edit.
+        if !is_author_present
+            || is_overdue
+                && edit.author() != context.peer_id()
+                && (context.roles.is_member(&edit.author()) || !self.is_attack_known(context))
+        {
             context.push_event(PeerEvent::ReviewNeeded(edit.clone()));
+        }
+        if !is_author_present {
             if holding.request_count < MAX_REQUEST_COUNT
                 && self.request_held_endorsement(context, edit)
             {
                 holding.request_count += 1;
             }
-        } else if Duration::from_millis(age_ms) > RETRY_PERIOD
-            && context.choose_random_endorser_link().is_some()
-        {
+        } else if is_overdue && context.choose_random_endorser_link().is_some() {
             // The members have refused the author itself.
             holding.request_count = MAX_REQUEST_COUNT;
         }

@@ -1,6 +1,7 @@
-//! Removes a rejected edit that a member has endorsed before it learned of the rejection.
+//! Removes a rejected edit that a member has endorsed before it learned of the rejection, or that
+//! the undo of a revocation has made valid again.
 //!
-//! Validity depends only on role records, so a moderator's peer revokes that endorsement.
+//! Validity depends only on role records, so a moderator's peer revokes that endorsement or edit.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use bifrost_record::{
 
 use super::{ENFORCEMENT_PREFIX, Moderation, ModerationTimer};
 use crate::Context;
-use crate::decisions::make_review_key;
+use crate::decisions::{make_review_key, read_review_decision};
 use crate::events::PeerEvent;
 use crate::runtime::Timer;
 use crate::store::{StoreError, Table, visit_metadata};
@@ -19,13 +20,24 @@ use crate::store::{StoreError, Table, visit_metadata};
 const ENFORCEMENT_DELAY: Duration = Duration::from_secs(3);
 const TIMER: Timer = Timer::Moderation(ModerationTimer::EnforceRejections);
 
-/// Returns whether this peer is a moderator, and `winner` was endorsed despite a rejection.
+/// Returns whether this peer is a moderator, and must remove `winner` because of a rejection.
 pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bool {
-    winner.endorsement.is_some()
-        && context.roles.is_moderator(&context.peer_id())
-        && context.is_rejected(winner)
-        && (context.roles.get_provenance(winner).endorsement)
-            .is_some_and(|kind| kind != EndorsementKind::Review)
+    let roles = &context.roles;
+    if !roles.is_moderator(&context.peer_id()) {
+        return false;
+    }
+    if winner.get_headers().get_endorsement_part().is_some() {
+        return context.is_rejected(winner)
+            && (roles.get_provenance(winner).endorsement)
+                .is_some_and(|kind| kind != EndorsementKind::Review);
+    }
+    // Only the rejecting moderator revokes a member's edit, so that its rollback covers that too.
+    !winner.is_fix()
+        && !roles.is_moderator(&winner.author())
+        && matches!(
+            read_review_decision(&*context.reader, roles, &winner.get_change_id()),
+            Ok(Some(decision)) if decision.accepted_as.is_none() && decision.moderator == context.peer_id()
+        )
 }
 
 impl Moderation {
@@ -71,9 +83,9 @@ impl Moderation {
     }
 }
 
-/// Returns whether the endorsement of the valid `edit` was revoked before, which a moderator has undone.
+/// Returns whether the valid `edit` or its endorsement was revoked before, which a moderator has undone.
 fn was_enforced(roles: &RoleTable, edit: &VerifiedEdit) -> bool {
-    (edit.get_headers().get_endorsement_part()).is_some_and(|part| {
+    edit.get_headers().list_parts().any(|part| {
         roles.list_revocations().any(|status| {
             status.revocation.command == RevocationCommand::Rejection
                 && roles.is_listed(&status.revocation.revoked_pages, part.compute_id().into())

@@ -102,6 +102,14 @@ impl ReviewQueue {
         self.entries.is_empty()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_QUEUE_LENGTH
+    }
+
+    pub fn contains_change(&self, change_id: &EditId) -> bool {
+        self.entries.contains_key(&shorten_id(change_id))
+    }
+
     pub fn list_offers(&self) -> impl Iterator<Item = (IdPrefix64, bool)> {
         self.entries
             .iter()

@@ -129,13 +129,17 @@ impl Moderation {
         if is_decided(context, edit) || !is_offered(context, edit) {
             return;
         }
-        if context.roles.is_moderator(&context.peer_id()) {
-            return self.add_to_review_queue(context, edit);
-        }
         let key = make_review_key(PROPOSAL_PREFIX, &edit.id().0);
         // Custody submits the waiting edits of other authors again after a restart.
         let is_durable = edit.author() == context.peer_id()
             || context.roles.check_edit(edit) == Validity::Revoked;
+        if context.roles.is_moderator(&context.peer_id()) {
+            self.add_to_review_queue(context, edit);
+            // The queue can refuse or evict the edit, and nothing submits a durable one again.
+            if !is_durable {
+                return;
+            }
+        }
         if is_durable && context.reader.get_metadata(Table::Review, &key) == Ok(None) {
             context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
         }
@@ -278,6 +282,22 @@ impl Moderation {
         }
     }
 
+    /// Adds the offered edits to this peer's review queue, if it is a moderator and that has room.
+    fn refill_own_queue(&mut self, context: &mut Context) {
+        if !context.roles.is_moderator(&context.peer_id()) {
+            return;
+        }
+        let unqueued = (self.submissions.submissions.iter())
+            .filter(|submission| !self.queue.contains_change(&submission.change_id));
+        for id in Vec::from_iter(unqueued.map(|submission| submission.rank.id)) {
+            if !self.queue.is_full()
+                && let Ok(Some(edit)) = context.reader.get_edit(&id)
+            {
+                self.add_to_review_queue(context, &edit);
+            }
+        }
+    }
+
     pub(super) fn run_offer_round(&mut self, context: &mut Context) {
         let is_throttled = context.is_attack_reported();
         self.rotate_submissions(context);
@@ -290,6 +310,7 @@ impl Moderation {
             self.remove_submission(context, &change_id);
             self.track_outranked_edit(context, &id);
         }
+        self.refill_own_queue(context);
         let state = &mut self.submissions;
         if state.submissions.is_empty() && self.queue.is_empty() && !state.has_backlog() {
             return;
@@ -331,7 +352,9 @@ impl Moderation {
         } else {
             MAX_OFFER_COUNT
         };
-        let items = submissions.map(|submission| {
+        let unqueued =
+            submissions.filter(|submission| !self.queue.contains_change(&submission.change_id));
+        let items = unqueued.map(|submission| {
             (
                 shorten_id(&submission.change_id),
                 submission.has_member_author,

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bifrost_protocol::moderation::ReviewDecision;
 use bifrost_protocol::store::{StoreReader, Table};
 use bifrost_record::{
-    Basis, EditId, EndorsementKind, PeerId, RecordId, Revocation, RevocationCommand, Signed,
-    Target, VerifiedEdit, decode,
+    Authority, Basis, EditId, EndorsementKind, PeerId, RecordId, Revocation, RevocationCommand,
+    Signed, Target, VerifiedEdit, decode,
 };
 
 use super::CheckResult;
@@ -215,7 +215,7 @@ fn is_rejected(simulation: &Simulation, issuer: &PeerId, change_id: EditId) -> b
         .any(|signed| signed.payload.accepted_as.is_none())
 }
 
-/// Requires that the revocation `id` covers only endorsements of rejected edits.
+/// Requires that the revocation `id` covers only rejected edits.
 fn check_revoked_endorsement(
     simulation: &Simulation,
     ledger: &Ledger,
@@ -227,8 +227,11 @@ fn check_revoked_endorsement(
     for copy in disk.copies.values().flatten() {
         let (header, endorsement) = &copy.headers[0];
         require!(
-            !is_covered(header)
-                && (!endorsement.iter().any(is_covered)
+            // A header is revoked only if it needs no endorsement, and is no fix.
+            (!is_covered(header)
+                || copy.edit.header.payload.authority.get_base() != Authority::Guest
+                    && !copy.edit.is_fix())
+                && (!endorsement.iter().chain([header]).any(is_covered)
                     || is_rejected(simulation, &revocation.issuer, copy.edit.get_change_id())),
             RevocationMatchesCommand,
             "{revocation:?} covers {}, which no moderator rejected",

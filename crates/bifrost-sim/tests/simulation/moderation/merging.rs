@@ -5,6 +5,8 @@ mod known_issues_merging;
 mod lost_changes;
 mod lost_reverts;
 mod needless_conflicts;
+mod recovery;
+mod review_delivery;
 mod status;
 mod waiting;
 

@@ -280,3 +280,28 @@ async fn resolution_of_a_protected_fix_is_protected() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_revert_does_not_skip_an_edit_that_is_revoked_for_another() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    publish_edit(cluster, 1, "edit VIDEO --title Good").await?;
+    (cluster.get_emulator()).set_partition(&[vec![LAPTOP], vec![0, 1, 2, 3]], false);
+    run_command(cluster, LAPTOP, "edit VIDEO --add-tag noir --timeout 0")?;
+    for title in ["Spam1", "Spam2"] {
+        run_command(cluster, 2, &format!("edit VIDEO --title {title}"))?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_for_output(cluster, 3, "show VIDEO", |winner| {
+        winner["title"] == "Spam2" && winner["tags"] == json!(["noir"])
+    })
+    .await?;
+    publish_edit(cluster, 3, "edit VIDEO --title Mistake").await?;
+    run_command(
+        cluster,
+        OWNER,
+        &format!("rollback {}", cluster.get_peer_id(2)),
+    )?;
+    let error = run_command(cluster, OWNER, "revert VIDEO").unwrap_err();
+    assert!(error.to_string().contains("name the edit_id"), "{error}");
+    Ok(())
+}

@@ -64,3 +64,12 @@ fn conflict_of_an_accepted_edit_ends_with_the_undo_of_its_cause() {
         "known issue: an undo leaves the conflict of an accepted edit"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an old imported edit changes without an event")]
+fn replacement_of_an_old_imported_edit_is_reported() {
+    assert!(
+        super::recovery::is_replaced_import_reported(12),
+        "known issue: an old imported edit changes without an event"
+    );
+}

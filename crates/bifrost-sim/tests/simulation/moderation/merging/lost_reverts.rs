@@ -95,3 +95,32 @@ fn revert_of_a_reapplied_edit_that_its_author_never_stored_is_a_conflict() {
     }
     assert_eq!(get_outcome(&simulation, &revert), Outcome::Conflict);
 }
+
+#[test]
+fn revert_of_a_reapplication_is_a_conflict_if_the_winner_builds_on_the_original() {
+    let mut simulation = start_with_guest(5);
+    let fork = get_body(&simulation, AUTHOR);
+    simulation.partition(&[vec![0, AUTHOR, 4], vec![1, 3]]);
+    let original = set_title(&mut simulation, 3, "Spam");
+    extend_branch(&mut simulation, AUTHOR, 2);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &original), Outcome::Reapplied);
+    let revert = change_body(&mut simulation, AUTHOR, |body| *body = fork);
+    let body = Body {
+        title: "Other spam".to_owned(),
+        ..original.body.clone()
+    };
+    let mut winner = original;
+    for _ in 0..6 {
+        winner = super::super::outcomes::sign_chain(&simulation, winner, 1, &body);
+        (simulation.call(AUTHOR, |peer| {
+            peer.submit_foreign_edit(Edit::clone(&winner))
+        }))
+        .unwrap();
+    }
+    simulation.run_for(seconds(60));
+    assert_eq!(
+        get_report(&simulation, &revert).conflict,
+        Some(ConflictCause::Overlap(vec![Field::Title]))
+    );
+}

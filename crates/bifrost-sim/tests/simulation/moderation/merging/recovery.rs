@@ -1,0 +1,100 @@
+//! The outcomes, lists and events of edits that have no current entry.
+
+use super::super::outcomes::import_title;
+use super::lost_changes::{isolate_peer, start_with_guest};
+use super::*;
+
+const AUTHOR: usize = 2;
+
+fn has_status_event(simulation: &Simulation, id: &EditId) -> bool {
+    (simulation.list_events(AUTHOR))
+        .any(|(_, event)| matches!(event, Event::EditStatusChanged(other) if other == id))
+}
+
+/// Returns whether an imported edit gets an event when it is replaced after `successor_count` other edits.
+pub(super) fn is_replaced_import_reported(successor_count: usize) -> bool {
+    let mut simulation = start_with_guest(4);
+    import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    extend_branch(&mut simulation, 1, successor_count);
+    simulation.take_observations();
+    set_title(&mut simulation, 1, "Replaced");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+    has_status_event(&simulation, &edit.id())
+}
+
+#[test]
+fn replacement_of_an_imported_edit_is_reported() {
+    assert!([0, 3].into_iter().all(is_replaced_import_reported));
+}
+
+#[test]
+fn edit_of_a_removed_description_is_listed_as_waiting() {
+    for (is_import, is_restarted) in [(true, false), (true, true), (false, true)] {
+        let mut config = SimulationConfig::with_roles(1, 2, 3, 0);
+        // The crash must precede the result of the examination.
+        config.timing.job = Duration::from_millis(200);
+        let mut simulation = start_community(config);
+        for is_protected in [true, false] {
+            submit_fix(&mut simulation, 1, 0, "Fixed", is_protected);
+        }
+        simulation.run_for(seconds(2));
+        isolate_peer(&mut simulation, 0);
+        match is_import {
+            true => import_title(&mut simulation, "Corrected"),
+            false => drop(set_title(&mut simulation, AUTHOR, "Corrected")),
+        }
+        let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+        roll_back_peer(&mut simulation, 1);
+        simulation.heal();
+        simulation.wait_until(seconds(300), "the removal", |simulation| {
+            simulation.get_store(AUTHOR).get_winner(edit.key()) == Ok(None)
+        });
+        if is_restarted {
+            simulation.kill_keeping_writes(AUTHOR, usize::MAX);
+            simulation.start(AUTHOR);
+        }
+        simulation.run_for(seconds(60));
+        assert!(simulation.is_converged());
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+        assert_eq!(
+            list_own_ids(&simulation, AUTHOR, EditFilter::Waiting),
+            [edit.id()]
+        );
+    }
+}
+
+#[test]
+fn saving_of_many_recovered_edits_is_reported() {
+    let mut simulation = start_with_guest(2);
+    let ids = Vec::from_iter(
+        (0..300).map(|number| submit_edit(&mut simulation, AUTHOR, number, "Title").id()),
+    );
+    simulation.run_for(seconds(60));
+    simulation.wipe(AUTHOR);
+    simulation.take_observations();
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(300));
+    assert!(!simulation.get_peer(AUTHOR).has_queued_edits());
+    assert!(ids.iter().all(|id| has_status_event(&simulation, id)));
+}
+
+#[test]
+fn restored_moderator_does_not_reapply_a_dismissed_conflict() {
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 3, 2, 0).with_catalog(1));
+    let snapshot = simulation.take_snapshot(AUTHOR);
+    isolate_peer(&mut simulation, AUTHOR);
+    let edit = set_title(&mut simulation, AUTHOR, "Dismissed");
+    add_tag(&mut simulation, 0, "noir");
+    set_title(&mut simulation, 1, "Spam");
+    heal_partition(&mut simulation);
+    (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(&edit.id()))).unwrap();
+    roll_back_peer(&mut simulation, 1);
+    simulation.restore(AUTHOR, &snapshot);
+    simulation.start(AUTHOR);
+    simulation.wait_until_ready();
+    (simulation.call(AUTHOR, |peer| peer.submit_foreign_edit(Edit::clone(&edit)))).unwrap();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 0, 0), "Video 0");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+}

@@ -1,0 +1,102 @@
+//! Each saved proposal reaches review, and its decision stays in force.
+
+use super::super::review::{list_queue, wait_until_queued};
+use super::lost_changes::{isolate_peer, start_with_guest};
+use super::*;
+
+const AUTHOR: usize = 2;
+
+/// Returns a community whose only moderator has protected video 0 and stopped.
+fn start_without_moderator(seed: u64) -> Simulation {
+    let mut config = SimulationConfig::with_members(seed, 5).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    set_title(&mut simulation, 0, "Protected");
+    simulation.stop(0);
+    simulation.run_for(seconds(10));
+    simulation
+}
+
+#[test]
+fn all_proposals_reach_review_after_their_authors_disk_loss() {
+    let mut simulation = start_without_moderator(1);
+    for index in 0..80 {
+        add_tag(&mut simulation, AUTHOR, &format!("tag{index}"));
+    }
+    simulation.wipe(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.start(0);
+    simulation.run_for(seconds(120));
+    assert_eq!(list_queue(&simulation, 0).len(), 80);
+}
+
+#[test]
+fn custodians_offer_a_proposal_that_its_connected_author_lacks() {
+    let mut simulation = start_without_moderator(2);
+    let snapshot = simulation.take_snapshot(AUTHOR);
+    let proposal = add_tag(&mut simulation, AUTHOR, "noir");
+    simulation.restore(AUTHOR, &snapshot);
+    simulation.start(AUTHOR);
+    simulation.start(0);
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&proposal]);
+}
+
+#[test]
+fn moderators_own_proposals_beyond_its_share_reach_review() {
+    const VIDEO_COUNT: u64 = 300;
+    for deciding_index in [0, 1] {
+        let mut simulation = start_community(SimulationConfig::with_roles(3, 2, 3, 0));
+        isolate_peer(&mut simulation, 1);
+        let rows = (0..VIDEO_COUNT).map(|number| ImportRow {
+            video: make_video(number),
+            title: "Title".to_owned(),
+            tags: Some(vec!["noir".to_owned()]),
+            synopsis: None,
+            base: None,
+        });
+        simulation.call(1, |peer| {
+            peer.import_rows(rows.collect(), 0, Default::default(), |_, result| {
+                drop(result.unwrap())
+            });
+        });
+        for number in 0..VIDEO_COUNT {
+            submit_fix(&mut simulation, 0, number, "Title", true);
+        }
+        simulation.run_for(seconds(10));
+        heal_partition(&mut simulation);
+        assert!(list_own_ids(&simulation, 1, EditFilter::Waiting).len() > 200);
+        for _ in 0..60 {
+            for item in list_queue(&simulation, deciding_index) {
+                (simulation.call(deciding_index, |peer| {
+                    peer.decide_review(&item.edit.id(), true, "")
+                }))
+                .unwrap();
+            }
+            simulation.run_for(seconds(10));
+        }
+        assert_eq!(list_own_ids(&simulation, 1, EditFilter::Waiting).len(), 0);
+    }
+}
+
+#[test]
+fn rejection_outlasts_the_undo_of_a_block() {
+    let mut simulation = start_with_guest(5);
+    isolate_peer(&mut simulation, 0);
+    let edit = set_title(&mut simulation, AUTHOR, "Rejected");
+    (simulation.call(0, |peer| peer.block_target(Target::Key(edit.author()), ""))).unwrap();
+    simulation.run_for(seconds(10));
+    heal_partition(&mut simulation);
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
+    (simulation.call(0, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
+    let roles = simulation.get_peer(0).get_roles().clone();
+    for status in roles.list_revocations() {
+        undo_rollback(&mut simulation, &status.id);
+    }
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 1, 0), "Video 0");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
+    (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    assert_eq!(get_title(&simulation, 1, 0), "Rejected");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+}
