@@ -211,10 +211,12 @@ fn custodian_charges_an_author_that_lost_its_disk_only_once() {
     let address = owner.handle.get_local_address();
     let directory = stop_node(owner);
     fs::remove_dir_all(directory.path().join("store")).unwrap();
-    assert_eq!(
-        read_totals(&TestNode::start(directory, address, |_| {})),
-        expected
-    );
+    let owner = TestNode::start(directory, address, |_| {});
+    wait_until("the owner has pulled from its guest", || {
+        owner.call(|peer| peer.get_sync_progress().partner_count == 1)
+    });
+    owner.call(|peer| peer.assume_current());
+    assert_eq!(read_totals(&owner), expected);
 }
 
 #[test]
