@@ -42,9 +42,9 @@ const MIN_REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 /// How long a neighbor that missed a timeout is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// The pause before the ids of a deferred batch are sent again.
-const DEFERRAL_PAUSE: Duration = Duration::from_millis(500);
+pub(super) const DEFERRAL_PAUSE: Duration = Duration::from_millis(500);
 /// Repeated ids take at most one part in this many of the uplink, which the custodians' pulls need.
-const DEFERRAL_UPLINK_DIVISOR: u32 = 8;
+const DEFERRAL_UPLINK_DIVISOR: usize = 8;
 /// A whole batch is not queued behind more than this of earlier ones.
 const MAX_WHOLE_BATCH_BACKLOG: Duration = Duration::from_secs(1);
 /// After deferring for this long, a neighbor is replaced. It exceeds the download of the full
@@ -69,8 +69,8 @@ pub(super) struct Outbox {
     /// A moving average of the time that acknowledgements take beyond the round trip.
     processing_time: Duration,
     throttle: Throttle,
-    /// When the whole batches that were sent will have left the uplink.
-    drained_at: Instant,
+    /// When the last whole batch was sent, and the bytes that had yet to leave the uplink then.
+    whole_batch_backlog: (Instant, usize),
 }
 
 struct Batch {
@@ -124,9 +124,13 @@ impl Batch {
 
     /// Returns the time on the uplink of the ids in a full window of such batches to each custodian.
     fn estimate_window_time(&self, context: &Context) -> Duration {
+        context.estimate_upload_time(self.count_window_bytes())
+    }
+
+    fn count_window_bytes(&self) -> usize {
         let request_count =
             REQUIRED_ACKNOWLEDGEMENTS * MAX_REQUESTS_PER_LINK[Priority::Bulk as usize];
-        context.estimate_upload_time(request_count * size_of_val(&self.ids[..]))
+        request_count * size_of_val(&self.ids[..])
     }
 
     fn list_live_requests(&self) -> impl Iterator<Item = &Request> {
@@ -261,7 +265,8 @@ impl Custody {
             [
                 candidate.refused_until,
                 candidate.unendorsed_refused_until,
-                candidate.deferred_until,
+                // A higher estimate of the uplink ends a deferral earlier.
+                candidate.deferred_until.min(context.now + DEFERRAL_PAUSE),
             ]
         });
         let outbox = &mut self.outbox;
@@ -391,8 +396,7 @@ impl Custody {
         };
         let batch = &self.outbox.batches[&number];
         let is_bulk = batch.priority == Priority::Bulk;
-        let pause =
-            DEFERRAL_PAUSE.max(batch.estimate_window_time(context) * DEFERRAL_UPLINK_DIVISOR);
+        let pause_bytes = batch.count_window_bytes() * DEFERRAL_UPLINK_DIVISOR;
         let Some(state) = self
             .get_custody_link(context, request.link)
             .map(|state| &mut state.outbound)
@@ -400,7 +404,7 @@ impl Custody {
             return;
         };
         if is_bulk && now - *state.deferred_since.get_or_insert(now) < MAX_DEFERRAL_DURATION {
-            state.deferred_until = now + pause;
+            state.last_deferral = Some((now, pause_bytes));
         } else {
             state.refused_until = now + MAX_TIMEOUT;
         }
@@ -722,14 +726,20 @@ impl Custody {
         };
         let (channel, content) = (select_channel(batch.priority), copy_whole_edits(edits));
         if batch.priority == Priority::Bulk {
-            if outbox.drained_at - context.now > MAX_WHOLE_BATCH_BACKLOG {
+            let (sent_at, byte_count) = outbox.whole_batch_backlog;
+            let drained_bytes = context
+                .get_upload_bytes_per_second()
+                .map_or(usize::MAX, |rate| {
+                    ((context.now - sent_at).as_secs_f64() * rate as f64) as usize
+                });
+            let mut backlog_bytes = byte_count.saturating_sub(drained_bytes);
+            if context.estimate_upload_time(backlog_bytes) > MAX_WHOLE_BATCH_BACKLOG {
                 return self.handle_custody_deferral(context, link, number);
             }
             // The answers to pulls may take half of the uplink.
-            let upload_time =
-                2 * context.estimate_upload_time(bifrost_record::encode(&content).len());
-            outbox.drained_at = outbox.drained_at.max(context.now) + upload_time;
-            let deadline = outbox.drained_at + BULK_TIMEOUT;
+            backlog_bytes += 2 * bifrost_record::encode(&content).len();
+            outbox.whole_batch_backlog = (context.now, backlog_bytes);
+            let deadline = context.now + context.estimate_upload_time(backlog_bytes) + BULK_TIMEOUT;
             for request in batch
                 .requests
                 .iter_mut()

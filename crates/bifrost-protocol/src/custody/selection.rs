@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bifrost_record::{InviteId, PeerId, Rate, Role};
 
+use super::outbox::DEFERRAL_PAUSE;
 use super::{Custody, REQUIRED_ACKNOWLEDGEMENTS};
 use crate::message::membership::RequestKind;
 use crate::token_bucket::TokenBucket;
@@ -27,8 +28,9 @@ pub(super) struct CandidateState {
     pub unendorsed_refused_until: Instant,
     /// The neighbor missed a timeout, and is asked last before this time.
     pub demoted_until: Instant,
-    /// The neighbor is downloading imported edits, and gets no bulk request before this time.
-    pub deferred_until: Instant,
+    /// The neighbor is downloading imported edits. From this time on, it gets no bulk request for
+    /// as long as these bytes take at the current estimate of the uplink.
+    pub last_deferral: Option<(Instant, usize)>,
     /// The time of its first deferral since its last acknowledgement.
     pub deferred_since: Option<Instant>,
     /// Paces a member's bulk requests.
@@ -157,7 +159,11 @@ impl Custody {
                         link.pauses
                             .get_own_pause_end(RequestKind::UnendorsedCustody),
                     ),
-                    deferred_until: state.deferred_until,
+                    deferred_until: state
+                        .last_deferral
+                        .map_or(Instant(0), |(time, byte_count)| {
+                            time + DEFERRAL_PAUSE.max(context.estimate_upload_time(byte_count))
+                        }),
                     round_trip: link.round_trip,
                     request_counts: [0; 2],
                 }

@@ -90,3 +90,19 @@ fn offline_import_converges_after_a_return_on_a_slow_uplink() {
     simulation.start(IMPORTER);
     simulation.wait_until(seconds(600), "convergence", Simulation::is_converged);
 }
+
+#[test]
+fn deferral_before_the_uplink_is_measured_does_not_stall_an_import() {
+    for seed in 1..4 {
+        let mut simulation = start_community(SimulationConfig::with_members(seed, 4));
+        simulation.partition(&[vec![IMPORTER], vec![0, 2, 3]]);
+        import_batches(&mut simulation, 5);
+        simulation.run_for(seconds(5));
+        simulation.kill(IMPORTER);
+        simulation.heal();
+        simulation.start(IMPORTER);
+        simulation.wait_until(seconds(20), "a saved import", |simulation| {
+            !simulation.get_peer(IMPORTER).has_queued_edits()
+        });
+    }
+}
