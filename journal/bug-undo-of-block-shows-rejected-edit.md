@@ -11,4 +11,4 @@ it.
 of a dishonest one. So the edit is shown for some seconds, or until that peer returns. The sweep now accepts such a revocation of a rejected
 member's edit.
 
-**Test.** `rejection_outlasts_the_undo_of_a_block`.
+**Test.** `rejection_outlasts_the_undo_of_a_block`. `rejection_of_an_absent_moderator_outlasts_the_undo_of_a_block` is expected to fail.

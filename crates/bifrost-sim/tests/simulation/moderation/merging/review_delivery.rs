@@ -1,7 +1,7 @@
 //! Each saved proposal reaches review, and its decision stays in force.
 
 use super::super::review::{list_queue, wait_until_queued};
-use super::lost_changes::{isolate_peer, start_with_guest};
+use super::lost_changes::isolate_peer;
 use super::*;
 
 const AUTHOR: usize = 2;
@@ -78,21 +78,31 @@ fn moderators_own_proposals_beyond_its_share_reach_review() {
     }
 }
 
-#[test]
-fn rejection_outlasts_the_undo_of_a_block() {
-    let mut simulation = start_with_guest(5);
+/// Moderator 1 rejects an edit that was in flight during a block, which the owner then undoes.
+pub(super) fn undo_block_after_rejection(is_moderator_online: bool) -> (Simulation, VerifiedEdit) {
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 3, 0).with_catalog(1));
     isolate_peer(&mut simulation, 0);
     let edit = set_title(&mut simulation, AUTHOR, "Rejected");
     (simulation.call(0, |peer| peer.block_target(Target::Key(edit.author()), ""))).unwrap();
     simulation.run_for(seconds(10));
     heal_partition(&mut simulation);
-    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
-    (simulation.call(0, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
+    wait_until_queued(&mut simulation, seconds(600), &[0, 1], &[&edit]);
+    (simulation.call(1, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
+    simulation.run_for(seconds(10));
+    if !is_moderator_online {
+        simulation.stop(1);
+    }
     let roles = simulation.get_peer(0).get_roles().clone();
     for status in roles.list_revocations() {
         undo_rollback(&mut simulation, &status.id);
     }
     simulation.run_for(seconds(120));
+    (simulation, edit)
+}
+
+#[test]
+fn rejection_outlasts_the_undo_of_a_block() {
+    let (mut simulation, edit) = undo_block_after_rejection(true);
     assert_eq!(get_title(&simulation, 1, 0), "Video 0");
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
     (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
