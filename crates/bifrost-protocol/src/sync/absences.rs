@@ -30,12 +30,10 @@ impl Default for AbsenceListing {
     }
 }
 
-impl Context {
-    /// Returns whether this peer may have shown a description that a revocation has since removed,
-    /// and have lost its generation.
-    pub(super) fn may_lack_absences(&self) -> bool {
-        self.status.disk == DiskState::Replaced && self.roles.get_epoch() > 0
-    }
+/// Returns whether this peer may have shown a description that a revocation has since removed,
+/// and have lost its generation.
+pub(super) fn may_lack_absences(context: &Context) -> bool {
+    context.status.disk == DiskState::Replaced && context.roles.get_epoch() > 0
 }
 
 impl Synchronizer {
@@ -46,7 +44,7 @@ impl Synchronizer {
         link: LinkId,
     ) -> Option<VideoKey> {
         (self.links.get(&link)?.absences.next_key)
-            .filter(|_| context.may_lack_absences() && context.is_member_link(link))
+            .filter(|_| may_lack_absences(context) && context.is_member_link(link))
     }
 
     pub(super) fn request_absences(

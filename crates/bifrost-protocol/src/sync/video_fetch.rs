@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bifrost_record::{VerifiedEdit, VideoKey};
 
 use super::Synchronizer;
+use super::absences::may_lack_absences;
 use super::lookup::{Callback, MAX_LOOKUP_COUNT, MAX_VERSION_SOURCE_COUNT};
 use super::quorum::Partner;
 use crate::collections::push_bounded;
@@ -111,7 +112,7 @@ impl Synchronizer {
         link: LinkId,
         winner: Option<VerifiedEdit>,
     ) -> bool {
-        winner.map_or(!context.may_lack_absences(), |winner| {
+        winner.map_or(!may_lack_absences(context), |winner| {
             let version = context.reader.get_winner_version(winner.key());
             if !context.catalog.is_accepting_writes()
                 && version == Ok(WinnerVersion::from_edit(&winner))
