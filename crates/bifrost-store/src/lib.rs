@@ -60,7 +60,7 @@ pub use version_scan::{VersionFilter, VersionScanner};
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of a later version is refused, and left unchanged.
-pub const STORE_FORMAT_VERSION: u32 = 5;
+pub const STORE_FORMAT_VERSION: u32 = 6;
 
 /// The budgets of a store.
 #[derive(Clone, Debug)]

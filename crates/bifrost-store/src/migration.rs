@@ -1,6 +1,7 @@
-//! Upgrades a store of format 2, 3 or 4, whose frames and index entries stay valid. Format 4 adds
+//! Upgrades a store of format 2 to 5, whose frames and index entries stay valid. Format 4 adds
 //! index entries for principals and for the retained edits of each video. Format 5 only adds kinds
-//! of frames, records and metadata.
+//! of frames, records and metadata. Format 6 adds the branches of the transfer log, which a reader
+//! of format 5 would count twice.
 
 use bifrost_catalog::store::StoreError;
 use lsm_tree::Slice;

@@ -57,7 +57,7 @@ fn migration_from_format_3_indexes_principals_and_keeps_the_disk_marker() {
         std::fs::write(&format_path, &released_format).unwrap();
         let marker = read_disk_marker(copy.path());
         let opened = open_store(copy.path(), u64::MAX);
-        assert_eq!(std::fs::read(&format_path).unwrap()[0], 5);
+        assert_eq!(std::fs::read(&format_path).unwrap()[0], 6);
         assert_eq!(read_disk_marker(copy.path()), marker);
         let killed = copy_store(copy.path());
         assert_ne!(read_disk_marker(killed.path()), marker);
