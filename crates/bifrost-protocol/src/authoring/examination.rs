@@ -147,9 +147,11 @@ impl Examiner<'_> {
             };
             let needs_write = match &own.stored_entry {
                 Some(stored_entry) => *stored_entry != entry,
-                // An undo makes a revoked import the winner again, unless a higher edit exists.
+                // An undo makes a revoked import the winner again, unless a higher edit exists or a
+                // fix that it cites is revoked too.
                 None if entry.state == State::Revoked => {
                     winner.as_ref().map(VerifiedEdit::rank) > Some(&entry.rank)
+                        || !own.edit.carried.is_empty()
                 }
                 None => !entry.state.is_settled() || !merge_writes.is_empty(),
             };

@@ -98,3 +98,16 @@ fn restored_moderator_does_not_reapply_a_dismissed_conflict() {
     assert_eq!(get_title(&simulation, 0, 0), "Video 0");
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
 }
+
+#[test]
+fn reinstated_import_that_cites_a_revoked_fix_is_reapplied() {
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 3, 0).with_catalog(1));
+    submit_fix(&mut simulation, 1, 0, "Video 0", false);
+    simulation.run_for(seconds(2));
+    import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    roll_back_peer(&mut simulation, 1);
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
