@@ -588,13 +588,18 @@ impl Custody {
             return;
         }
         let mut packed_edit = None;
-        while let Some(index) = self.choose_custodian(context, number, candidates) {
+        let mut excluded_links = Vec::new();
+        while let Some(index) = self.choose_custodian(context, number, candidates, &excluded_links)
+        {
             let candidate = &mut candidates[index];
             if let Some((limit, cost)) = self.get_bulk_limit(context, candidate.link, number)
                 && !limit.try_take(context.now, cost)
             {
                 let wait = limit.get_wait(context.now, cost);
-                return context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), wait);
+                context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), wait);
+                // As after a refusal, another neighbor is asked.
+                excluded_links.push(candidate.link);
+                continue;
             }
             let outbox = &mut self.outbox;
             let Some(batch) = outbox.batches.get_mut(&number) else {
@@ -662,6 +667,7 @@ impl Custody {
         context: &Context,
         number: BatchNumber,
         candidates: &[Candidate],
+        excluded_links: &[LinkId],
     ) -> Option<usize> {
         let batch = self.outbox.batches.get(&number)?;
         let asked_peers = batch.list_live_requests().map(|request| request.peer);
@@ -682,6 +688,7 @@ impl Custody {
         let (index, best) = (candidates.iter().enumerate())
             .filter(|(_, candidate)| {
                 !holders.contains(&candidate.peer)
+                    && !excluded_links.contains(&candidate.link)
                     && candidate.refused_until <= context.now
                     && (batch.is_endorsed || candidate.unendorsed_refused_until <= context.now)
                     && (candidate.is_ready || batch.priority == Priority::Interactive)

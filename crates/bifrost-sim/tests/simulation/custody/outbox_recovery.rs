@@ -117,10 +117,11 @@ fn queued_import_does_not_delay_a_later_edit_after_a_restart() {
     wait_until_saved(&mut simulation, LONG_TIMEOUT, 0, &edit);
 }
 
-#[test]
-fn recovered_edits_beyond_the_custody_rate_delay_no_new_edit() {
-    const EDIT_COUNT: u64 = 1200;
-    let mut config = SimulationConfig::with_members(6, 4);
+/// Three times the burst that a custodian allows in [`wipe_prolific_author`].
+const EDIT_COUNT: u64 = 1200;
+
+fn wipe_prolific_author(peer_count: usize) -> Simulation {
+    let mut config = SimulationConfig::with_members(6, peer_count);
     config.policy.member_rate = bifrost_record::Rate {
         per_minute: 120,
         burst: 200,
@@ -133,6 +134,19 @@ fn recovered_edits_beyond_the_custody_rate_delay_no_new_edit() {
     simulation.wipe(AUTHOR);
     simulation.start(AUTHOR);
     simulation.wait_until_ready();
+    simulation
+}
+
+#[test]
+fn recovered_edits_use_the_custody_rates_of_all_neighbors() {
+    wipe_prolific_author(8).wait_until(Duration::from_secs(180), "an empty outbox", |simulation| {
+        !simulation.get_peer(AUTHOR).has_queued_edits()
+    });
+}
+
+#[test]
+fn recovered_edits_beyond_the_custody_rate_delay_no_new_edit() {
+    let mut simulation = wipe_prolific_author(4);
     for number in EDIT_COUNT..EDIT_COUNT + 60 {
         simulation.run_for(Duration::from_secs(4));
         let edit = submit_edit(&mut simulation, AUTHOR, number);
