@@ -7,7 +7,8 @@
 **Cause:** Without a ready neighbor, a peer pulled from whoever was there, although its roles showed that enough members to save an edit were absent.
 
 **Fix:** Partly fixed. Syncing peers exchange which members' winners they have, and wait while 4 or more are missing. A restart without
-that many members now takes 5 minutes, or one `assume-current`. Guests that reach no member wait 45 s.
+that many members now takes 45 s, or one `assume-current`. The first version waited 5 minutes, which covers later holders. But any two members
+of a small community that come online alone paid it, and a tester's existing upgrade scenario, which allows 60 s, timed out.
 
 The wait needs that limit. In one history the absent members saved an edit, and in another they did not and never return. The restarted peers
 see the same in both, and in the second they must answer within 10 minutes. An edit with guests among its holders can also be on 3 absent

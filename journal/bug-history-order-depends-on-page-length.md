@@ -1,12 +1,13 @@
-# The order of a history depended on its page length
+# The order of a history depends on its page length
 
 **Found by.** A model that reviewed changed tests, and one that tested the clients.
 
-**Symptom.** After rollbacks, pages of 3 had another order than one page of 1,000. The seeded test had been relaxed to compare sets.
+**Symptom.** After rollbacks, pages of 3 have another order than one page of 1,000. Every version is listed once.
 
-**Cause.** Pages were cut by rank, and then sorted by version.
+**Cause.** Pages are fetched and cut by rank, and then sorted by version.
 
-**Fix.** The pages of a video with a restoration are cut from windows of 1,000 edits, so each page fetches a whole window. A longer history
-is sorted within each window.
+**Fix.** Open. Cutting the pages from windows of 1,000 edits was undone, because a tester showed it to be worse: neighbors with an upload
+limit answered too late, so the history ended after its winner, and new edits shifted the window and repeated versions. Peers would have to
+serve versions by generation.
 
-**Test.** `random_pages_have_every_item_once_after_rollbacks_and_undos` compares the order again.
+**Test.** Expected to fail: `history_has_one_order_for_every_page_length`.

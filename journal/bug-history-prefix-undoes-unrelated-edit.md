@@ -9,4 +9,4 @@
 **Fix.** The API remembers the ids, authors and endorsers of the last 16,384 listed versions, and compares prefixes with them too. The list
 is not stored: a restart between the two commands brings the fault back.
 
-**Test.** `prefix_matches_the_ids_of_a_history_that_only_neighbors_store`.
+**Test.** `prefix_matches_the_ids_of_a_history_that_only_neighbors_store`. Expected to fail: `prefix_matches_a_listed_id_after_a_restart`.

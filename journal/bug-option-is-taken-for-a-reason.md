@@ -6,6 +6,7 @@
 
 **Cause.** Texts may start with a hyphen.
 
-**Fix.** A separate word that is a long option of the command is refused as a text; `--title=--force` still works.
+**Fix.** A separate word that is a long option of the command is refused as a text; `--title=--force` still works. The first fix
+missed `--since=1s`, which its tester found.
 
 **Test.** `option_that_would_have_no_effect_is_a_usage_error`.

@@ -29,7 +29,7 @@ pub(crate) enum Relation {
 }
 
 /// What the higher pages say about the lower ones.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Lineage {
     next_ancestor: Option<EditId>,
     /// The links to edits that are not listed yet.

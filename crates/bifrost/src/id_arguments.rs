@@ -107,7 +107,7 @@ fn check_text_values(
             .get_arguments()
             .chain(command.get_arguments())
             .filter_map(Arg::get_long);
-        names.any(|name| **text == *format!("--{name}"))
+        names.any(|name| text.to_string_lossy().split('=').next() == Some(&format!("--{name}")))
             && std::env::args_os().any(|word| word == *text)
     };
     for argument in

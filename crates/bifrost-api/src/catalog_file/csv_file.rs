@@ -33,7 +33,7 @@ struct Header {
     next_line: u64,
     /// Whether lines end in CR or CRLF.
     has_carriage_return: bool,
-    /// The number of cells in the first row below the header.
+    /// The number of cells in the first valid row that is not narrower than the header.
     first_row_width: Option<usize>,
 }
 
@@ -248,11 +248,16 @@ impl Header {
         // The first condition is the cheap one, and excludes nearly every row.
         let is_header = (1..32).contains(&id_cell.trim().len())
             && iter_cells().all(|cell| parse_video_id(&cell).is_err())
-            && match has_field(Field::Title) {
-                true => [Field::VideoId, Field::Tags, Field::Synopsis]
-                    .into_iter()
-                    .any(has_field),
-                false => has_field(Field::VideoId) && Field::parse_name(&id_cell).is_some(),
+            && match has_field(Field::VideoId) {
+                true => has_field(Field::Title) || Field::parse_name(&id_cell).is_some(),
+                // Only the column of video ids has an unknown name.
+                false => {
+                    record.len() > 2
+                        && iter_cells()
+                            .filter(|cell| Field::parse_name(cell).is_none())
+                            .count()
+                            <= 1
+                }
             };
         is_header.then(|| iter_cells().map(String::from).collect())
     }
@@ -268,11 +273,14 @@ impl Header {
         };
         let is_empty = cells.iter().all(|cell| cell.trim().is_empty());
         (!is_empty).then(|| {
-            self.first_row_width.get_or_insert(cells.len());
             raw_row.map_or(Ok(()), |raw_row| {
                 check_quoting(raw_row, &cells, self.delimiter)
             })?;
-            self.parse_cells(&cells)
+            let row = self.parse_cells(&cells)?;
+            if cells.len() >= self.names.len() {
+                self.first_row_width.get_or_insert(cells.len());
+            }
+            Ok(row)
         })
     }
 
@@ -284,7 +292,10 @@ impl Header {
                 .any(|cell| !cell.trim().is_empty() && cell.starts_with(' ') == has_space)
         };
         cells.len() > self.names.len()
-            && (Some(cells.len()) > self.first_row_width || has_cell(true) && has_cell(false))
+            && (self
+                .first_row_width
+                .is_some_and(|width| cells.len() > width)
+                || has_cell(true) && has_cell(false))
     }
 
     fn parse_cells(&self, cells: &[&str]) -> ParsedRow {

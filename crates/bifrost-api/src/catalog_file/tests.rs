@@ -281,6 +281,15 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
     }
 }
 
+#[test]
+fn bad_or_short_row_fails_no_later_row() {
+    for first_row in ["# Dramas", "n/a,Name,plot,Text", &format!("{ID},Short")] {
+        let text = format!("video_id,title,tags,synopsis\n{first_row}\n{ID},Tide,sea,Night,\n");
+        let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
+        assert!(rows[1].1.is_ok(), "{first_row}");
+    }
+}
+
 const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\](){}\\\\\r\n\taé]{0,6}";
 
 proptest! {

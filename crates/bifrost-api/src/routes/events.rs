@@ -37,7 +37,9 @@ impl Subscription {
     ) -> Option<sse::Event> {
         loop {
             if self.is_ready && self.missed_count > 0 {
-                let count = std::mem::take(&mut self.missed_count);
+                // The missed events can have superseded the deferred ones.
+                let count = std::mem::take(&mut self.missed_count)
+                    + std::mem::take(&mut self.deferred_events).len() as u64;
                 return Some(create_event("lagged", json!({ "missed_count": count })));
             } else if self.is_ready
                 && let Some(event) = self.deferred_events.pop_front()
@@ -146,6 +148,23 @@ fn create_event(name: &str, data: serde_json::Value) -> sse::Event {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn no_deferred_event_follows_the_lag_that_hid_its_successor() {
+        let (sender, receiver) = tokio::sync::broadcast::channel(2);
+        let deferred_events = VecDeque::from([create_event("shown", json!({}))]);
+        let mut subscription = Subscription {
+            receiver,
+            is_ready: true,
+            deferred_events,
+            missed_count: 1,
+        };
+        sender.send(Event::RolesChanged).unwrap();
+        for expected_text in [r#"missed_count\":2"#, "event: roles_changed"] {
+            let event = subscription.receive_event(|| async { Some(true) }).await;
+            assert!(format!("{event:?}").contains(expected_text), "{event:?}");
+        }
+    }
 
     #[tokio::test]
     async fn ready_is_the_first_event_after_a_lag_during_a_catch_up() {

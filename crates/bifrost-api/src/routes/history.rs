@@ -57,14 +57,6 @@ struct HistoryDocument {
     position: Option<u64>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct HistoryCursor {
-    before: Option<Rank>,
-    lineage: Option<Lineage>,
-    /// Earlier pages have listed the versions below `before` down to this version string.
-    last_version: Option<String>,
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RevertBody {
@@ -144,27 +136,14 @@ async fn list_history(
     Query(cursor): Query<CursorQuery>,
     Query(LocalQuery { local }): Query<LocalQuery>,
 ) -> ApiResult<Json<Value>> {
-    let HistoryCursor {
-        before,
-        lineage,
-        last_version,
-    } = cursor.parse()?.unwrap_or_default();
+    let (before, lineage) = cursor.parse::<(Rank, Lineage)>()?.unzip();
     if !local {
         state.wait_until_current(video).await?;
     }
-    let (key, page_length) = (video.compute_key(), page_query.get_limit());
+    let (key, limit) = (video.compute_key(), page_query.get_limit());
     // The winner is read first, so that the page has every stored version below it.
     let winner = state.get_winner(video).await?;
     let mut lineage = lineage.unwrap_or_else(|| Lineage::new(winner.as_ref()));
-    let first_lineage = lineage.clone();
-    // Versions are fetched by rank. After a restoration their order differs, and one can be stored
-    // long after its edit, so pages are cut from a window that does not depend on their length.
-    let is_restored = winner.as_ref().is_none_or(|winner| winner.generation() > 0);
-    let limit = if is_restored {
-        MAX_PAGE_LENGTH
-    } else {
-        page_length
-    };
     let scope = if local {
         HistoryScope::Local
     } else {
@@ -191,10 +170,14 @@ async fn list_history(
         (state.call(|peer| (peer.get_roles().clone(), peer.get_outcome_reader()))).await?;
     let reply_state = state.clone();
     let create_reply = move |reader: &bifrost_store::CatalogReader| {
+        // A restoration can be stored long after the edit beside which it is listed.
+        let is_restored = winner.as_ref().is_none_or(|winner| winner.generation() > 0);
+        let stored_count = if is_restored { MAX_PAGE_LENGTH } else { limit };
         let parents = lineage.collect_parents(&page.versions);
-        let stored_versions: BTreeMap<_, _> = (reader.list_versions(&video, limit)?.into_iter())
-            .map(|stored| (stored.edit.version_id(), stored))
-            .collect();
+        let stored_versions: BTreeMap<_, _> =
+            (reader.list_versions(&video, stored_count)?.into_iter())
+                .map(|stored| (stored.edit.version_id(), stored))
+                .collect();
         let known_versions = Vec::from_iter(
             (stored_versions.values().map(|stored| &stored.edit)).chain(&page.versions),
         );
@@ -206,9 +189,7 @@ async fn list_history(
             read_edit,
             |edit| outcomes.is_rejected(edit),
         );
-        let first_entry = winner
-            .clone()
-            .filter(|_| before.is_none() && last_version.is_none());
+        let first_entry = winner.clone().filter(|_| before.is_none());
         let mut entries = Vec::from_iter(first_entry.map(|winner| (winner, Relation::Current)));
         for (edit, mut relation) in page.versions.iter().zip(relations) {
             if !roles.check_edit(edit).is_valid_if_stored() {
@@ -244,30 +225,6 @@ async fn list_history(
         entries.sort_by_key(|(version, relation)| {
             Reverse((*relation == Relation::Current, version.version()))
         });
-        if let Some(last_version) = &last_version {
-            entries.retain(|(version, _)| version.version().to_string() < *last_version);
-        }
-        // Restorations do not count towards `page_length`.
-        let mut edit_indexes =
-            (0..entries.len()).filter(|index| !entries[*index].0.is_restoration());
-        let end_index = edit_indexes.nth(page_length).filter(|_| is_restored);
-        let next_cursor = if let Some(end_index) = end_index {
-            entries.truncate(end_index);
-            Some(HistoryCursor {
-                before,
-                lineage: Some(first_lineage),
-                last_version: entries.last().map(|(version, relation)| match relation {
-                    Relation::Current => char::MAX.to_string(),
-                    _ => version.version().to_string(),
-                }),
-            })
-        } else {
-            (page.versions.last().filter(|_| page.has_more)).map(|edit| HistoryCursor {
-                before: Some(*edit.rank()),
-                lineage: Some(lineage),
-                last_version: None,
-            })
-        };
         let documents = entries.iter().map(|(version, relation)| {
             reply_state.get_listed_ids().record_version(version);
             let stored = stored_versions.get(&version.version_id());
@@ -281,9 +238,10 @@ async fn list_history(
                 position: stored.map(|stored| stored.position),
             }
         });
+        let last_version = page.versions.last().filter(|_| page.has_more);
         ApiResult::Ok(Json(json!({
             "versions": documents.collect::<Vec<_>>(),
-            "next_cursor": next_cursor.as_ref().map(format_cursor),
+            "next_cursor": last_version.map(|edit| format_cursor(&(*edit.rank(), lineage))),
         })))
     };
     state.read_blocking(create_reply).await

@@ -106,18 +106,6 @@ impl Change {
 
     /// Returns the changed body, or `None` if this change needs a `current` one and there is none.
     fn apply(self, current: Option<&Body>, summary: String) -> Option<Body> {
-        // A patch without fields changes only the protection, which a deletion has too.
-        if let Self::Patch {
-            title: None,
-            tags: None,
-            synopsis: None,
-        } = self
-        {
-            return Some(Body {
-                summary,
-                ..current?.clone()
-            });
-        }
         let current = current.filter(|body| !body.deleted);
         let deleted = matches!(self, Self::Delete);
         let (title, tags, synopsis) = match self {
@@ -192,13 +180,23 @@ impl Authoring {
         });
         // A client may have copied it from the parent, and the next import would replace this edit.
         let summary = Some(request.summary).filter(|summary| !is_import_summary(summary));
-        let body = request
-            .change
-            .apply(
-                winner.as_ref().map(|edit| &edit.body),
-                summary.unwrap_or_default(),
-            )
-            .ok_or(SubmitError::NotFound(request.video))?;
+        let (current, summary) = (
+            winner.as_ref().map(|edit| &edit.body),
+            summary.unwrap_or_default(),
+        );
+        let body = match request.change {
+            // This only lifts the protection, which a deletion has too.
+            Change::Patch {
+                title: None,
+                tags: None,
+                synopsis: None,
+            } if kind == (EditKind::Fix { protected: false }) => current.map(|body| Body {
+                summary,
+                ..body.clone()
+            }),
+            change => change.apply(current, summary),
+        };
+        let body = body.ok_or(SubmitError::NotFound(request.video))?;
         if !context.catalog.is_accepting_writes() {
             return Err(SubmitError::StoreBusy);
         }

@@ -8,6 +8,9 @@ use bifrost_record::{
 use super::text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
 use crate::store::StoreReader;
 
+/// Limit on the earlier imports of a corrected file that are followed back to the exported version.
+const MAX_CORRECTION_COUNT: usize = 256;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ImportOptions {
     /// Pushes each edit. Otherwise neighbors pull them.
@@ -117,7 +120,7 @@ pub(super) fn plan_row(
     };
     if is_restored || is_edited {
         let is_seen = (winner.as_ref().zip(row.base))
-            .is_some_and(|(winner, base)| is_winner_seen(importer, winner, base));
+            .is_some_and(|(winner, base)| is_winner_seen(reader, importer, winner, base));
         if !is_seen && !options.should_overwrite {
             return Err(ImportOutcome::Skipped);
         }
@@ -130,14 +133,31 @@ pub(super) fn plan_row(
     }
 }
 
-/// Returns whether `winner` is the exported version `base`, or what `importer` made of it with an
-/// earlier correction of the file.
-fn is_winner_seen(importer: PeerId, winner: &VerifiedEdit, base: EditId) -> bool {
-    let is_own_update = winner.author() == importer && winner.body.summary == UPDATED_SUMMARY;
-    let is_base =
-        |id| base == id || base == compute_restoration_id(winner.signed_generation(), &id);
+/// Returns whether `winner` is the exported version `base`, or what `importer` made of it with
+/// earlier corrections of the file.
+fn is_winner_seen(
+    reader: &dyn StoreReader,
+    importer: PeerId,
+    winner: &VerifiedEdit,
+    base: EditId,
+) -> bool {
+    let is_own_update = |edit: &VerifiedEdit| {
+        edit.author() == importer
+            && edit.body.summary == UPDATED_SUMMARY
+            && edit.original().is_none()
+    };
+    let is_child_of_base = |edit: VerifiedEdit| {
+        (edit.parent()).is_some_and(|id| {
+            base == id || base == compute_restoration_id(edit.signed_generation(), &id)
+        })
+    };
     [winner.id(), winner.version_id()].contains(&base)
-        || is_own_update && winner.parent().is_some_and(is_base)
+        || std::iter::successors(Some(winner.clone()), |edit| {
+            reader.get_edit(&edit.parent()?).ok()?
+        })
+        .take(MAX_CORRECTION_COUNT)
+        .take_while(is_own_update)
+        .any(is_child_of_base)
 }
 
 /// Returns whether an import created the description, and only imports of `importer` changed it.

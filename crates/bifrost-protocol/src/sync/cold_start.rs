@@ -10,14 +10,13 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 
 use super::Synchronizer;
-use super::generations::VOUCHER_TIMEOUT;
 use crate::message::sync::{DiskState, MAX_REACHED_MEMBER_COUNT, SyncMessage};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// One less than an author and its custodians.
 const MAX_ABSENT_MEMBER_COUNT: usize = 3;
-/// The absent members may never return. This leaves half of the 10 minutes promised for convergence.
-const ABSENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(300);
+/// Most members are offline most of the time, so a small community often pays this wait in full.
+const ABSENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(45);
 /// Minimum time between two lists of this peer.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -108,17 +107,8 @@ impl Synchronizer {
         let may_lack_edit = (context.roles.list_members().filter(is_absent))
             .nth(MAX_ABSENT_MEMBER_COUNT)
             .is_some();
-        let has_reached_member = (partners.iter().map(|partner| partner.peer))
-            .chain([context.peer_id()])
-            .any(|peer| context.roles.is_member(&peer));
-        // Guests that reach no member at all assume after the shorter timeout that none is online.
-        let timeout = if has_reached_member {
-            ABSENT_MEMBER_TIMEOUT
-        } else {
-            VOUCHER_TIMEOUT
-        };
-        state.is_waiting =
-            may_lack_edit && context.now - *state.started_at.get_or_insert(context.now) < timeout;
+        state.is_waiting = may_lack_edit
+            && context.now - *state.started_at.get_or_insert(context.now) < ABSENT_MEMBER_TIMEOUT;
         if context.now - state.announced_at < ANNOUNCEMENT_INTERVAL {
             return;
         }

@@ -28,7 +28,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Limit on the time for which guests' claims prolong the first `syncing` state of a process.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time without any voucher after which a guest assumes that no member is online.
-pub(super) const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
+const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The claims that await a voucher.
 #[derive(Default)]

@@ -25,7 +25,7 @@ fn restarted_peers_wait_for_the_holders_of_an_edit() {
         for index in (0..peer_count).filter(|index| !holders.contains(index)) {
             simulation.start(index);
         }
-        simulation.run_for(seconds(240));
+        simulation.run_for(seconds(40));
         assert!((simulation.list_active_peers()).all(|index| !simulation.is_ready(index)));
         simulation.start(holders.end - 1);
         simulation.wait_until(seconds(50), "readiness", |simulation| {
@@ -38,17 +38,17 @@ fn restarted_peers_wait_for_the_holders_of_an_edit() {
 }
 
 #[test]
-fn wait_for_members_that_never_return_ends_after_five_minutes() {
+fn wait_for_members_that_never_return_ends_within_a_minute() {
     let (mut simulation, _) = stop_community(8, 0..4);
     (4..8).for_each(|index| simulation.start(index));
-    assert_current_when_ready(&mut simulation, 4, seconds(330), &[]);
+    assert_current_when_ready(&mut simulation, 4, seconds(60), &[]);
 }
 
 #[test]
 fn one_override_ends_the_wait_of_all_peers() {
     let (mut simulation, _) = stop_community(8, 0..4);
     (4..8).for_each(|index| simulation.start(index));
-    simulation.run_for(seconds(30));
+    simulation.run_for(seconds(10));
     simulation.call(5, |peer| peer.assume_current());
     assert_current_when_ready(&mut simulation, 4, seconds(30), &[]);
 }

@@ -454,7 +454,8 @@ fn new_description_keeps_the_protection_of_an_unseen_deletion() -> Result<()> {
                 Some(json!({ "protect": false })),
             )?;
             open_form(scenario, MODERATOR)?.type_text("title", "Again")?;
-            scenario.patch_video(MODERATOR, 0, json!({ "protect": true }))?;
+            scenario.call_api(MODERATOR, "PUT", &path, Some(json!({ "title": "Spam" })))?;
+            scenario.call_api(MODERATOR, "DELETE", &path, None)?;
             scenario.browser.press_control("Publish")?;
             let winner = scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Again")?;
             assert_eq!(winner["protected"], true);

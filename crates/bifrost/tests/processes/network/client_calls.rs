@@ -364,8 +364,8 @@ async fn review_queue_is_filtered_by_either_id_of_a_hybrid_torrent() -> Result<(
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn prefix_matches_the_ids_of_a_history_that_only_neighbors_store() -> Result<()> {
+/// Returns whether [`READER`] expands the prefix of an edit that its history lists, but it does not store.
+async fn is_listed_prefix_expanded(should_restart: bool) -> Result<bool> {
     let (cluster, video) = (launch_members().await?, make_video_id(1));
     cluster.stop_peer(READER, StopMode::Term).await?;
     let spam = read_json(&cluster, AUTHOR, &format!("edit {video} --title Spam"))?;
@@ -376,9 +376,27 @@ async fn prefix_matches_the_ids_of_a_history_that_only_neighbors_store() -> Resu
     cluster.wait_for_convergence(TIMEOUT).await?;
     let edit_id = spam["edit_id"].as_str().unwrap();
     assert!(read_text(&cluster, READER, &format!("history {video}"))?.contains(edit_id));
-    let path = format!("/v1/ids/{}", &edit_id[..12]);
-    assert_eq!(get_json(&cluster, READER, &path).await?["id"], edit_id);
-    Ok(())
+    if should_restart {
+        cluster.stop_peer(READER, StopMode::Term).await?;
+        cluster.start_peer(READER).await?;
+        cluster.wait_for_convergence(TIMEOUT).await?;
+    }
+    let reply = get_json(&cluster, READER, &format!("/v1/ids/{}", &edit_id[..12])).await;
+    Ok(reply.is_ok_and(|reply| reply["id"] == edit_id))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefix_matches_the_ids_of_a_history_that_only_neighbors_store() {
+    assert!(is_listed_prefix_expanded(false).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a restart forgets listed ids")]
+async fn prefix_matches_a_listed_id_after_a_restart() {
+    assert!(
+        is_listed_prefix_expanded(true).await.unwrap(),
+        "known issue: a restart forgets listed ids"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -435,7 +453,7 @@ async fn import_of_an_export_repeats_no_rolled_back_text() -> Result<()> {
     cluster.wait_for_convergence(TIMEOUT).await?;
     assert_eq!(import_file()?["skipped_count"], 2);
     export_file()?;
-    for (title, corrected_title) in [("Tdie", "Tied"), ("Tied", "Tide")] {
+    for (title, corrected_title) in [("Tdie", "Tied"), ("Tied", "Teid"), ("Teid", "Tide")] {
         std::fs::write(
             &path,
             std::fs::read_to_string(&path)?.replace(title, corrected_title),
@@ -623,4 +641,49 @@ async fn import_waits_for_a_low_rate_and_counts_every_row_when_it_fails() -> Res
         "{report}"
     );
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn protect_refuses_a_deleted_description() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    read_text(&cluster, AUTHOR, &format!("edit {video} --title Tide"))?;
+    read_text(&cluster, AUTHOR, &format!("delete {video}"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(
+        run_command(&cluster, 0, &format!("protect {video}"))?
+            .status
+            .code(),
+        Some(4)
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an import recreates rolled-back spam")]
+async fn export_recreates_no_spam_at_a_peer_that_never_held_it() {
+    let import_export = async {
+        let cluster = launch_members().await?;
+        let path = cluster.get_work_directory().join("all.csv");
+        cluster.stop_peer(READER, StopMode::Term).await?;
+        read_text(
+            &cluster,
+            AUTHOR,
+            &format!("edit {} --title Spam", make_video_id(1)),
+        )?;
+        read_text(&cluster, AUTHOR, &format!("export {}", path.display()))?;
+        read_text(
+            &cluster,
+            0,
+            &format!("rollback {} --since all", cluster.get_peer_id(AUTHOR)),
+        )?;
+        cluster.wait_for_convergence(TIMEOUT).await?;
+        cluster.start_peer(READER).await?;
+        cluster.wait_for_convergence(TIMEOUT).await?;
+        read_json(&cluster, READER, &format!("import {}", path.display()))
+    };
+    let report = import_export.await.unwrap();
+    assert_eq!(
+        report["created_count"], 0,
+        "known issue: an import recreates rolled-back spam"
+    );
 }

@@ -158,6 +158,7 @@ fn option_that_would_have_no_effect_is_a_usage_error() {
     for arguments in [
         &["rollback", "allowance", "--since", "all", "-m", "--preview"][..],
         &["edit", &video, "--timeout", "0", "--title", "--json"],
+        &["rollback", "allowance", "-m", "--since=1s"],
         &["invite", "--role", "guest", "--uses", "1"],
     ] {
         assert_eq!(
