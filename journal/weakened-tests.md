@@ -19,7 +19,7 @@ of them, judged each one. "Strict" below means the old rule, put back into the s
 | `5e20bfe` | A withheld edit reached all 25 peers in 400 ms; then 20 in 300 ms, and all 3 s later | The withholder's children need a batched announcement. With 8 seeds and 2 authors, 6 runs met the old limit, and all ended in 900 ms | All 1 s later |
 | `0bb85d0` | All 16 slow survivors became roots; then one at each site | A claim depends on the region's roots and on an estimate of the uplink. One of 6 seeds has 15 roots, also 5 minutes later; I did not trace which condition applies | One at each site, and at least 14 |
 | `bd2fed2` | Two relayed requests may cost 60 ms more work, and 20 ms more staleness | The old limit is the sender's quota, but the total includes the answers, on an honest link. They cost about 45 ms for a guest and for a member alike. I tried an eightfold base cost for these requests: the guest then met the old limit, and the member's total did not change, so I reverted it | 35 ms more work; the largest excess is 30 ms |
-| `63b802b` | After a disk loss, any revocation of a winner excused any fall | A revocation lowers the rank, and a generation needs a member's voucher. But the excuse also hid a bug: in seed 115 a wiped peer lost the generation of a removed description, which has since been fixed | A revocation excuses only a lower rank under a higher generation. The excuse for an unreachable member stays |
+| `63b802b` | After a disk loss, any revocation of a winner excused any fall | A revocation lowers the rank, and a generation needs a member's voucher. But the excuse also hid a bug: in seed 115 a wiped peer lost the generation of a removed description, which has since been fixed | A revocation excuses only a lower rank under a higher generation. The excuse for an unreachable member stays. So does that for a removed description after an undetected loss, which is an open bug: seeds 8001354 and 8003745 showed it |
 | `63b802b`, `3c15733` | `waiting` was true with any higher own edit, or any foreign acceptance | A reapplication does wait for a higher own edit that needs an endorsement. Strict, seeds 0..4600 pass, so that is rare | A proposal or a rejected edit is no excuse, and neither is an acceptance |
 | `3c15733`, `ff85236` | Any own edit, and a later edit of the same parent, excused a missing word | Strict, seeds 1815 and 3032 fail. In the first, a guest's pending deletion follows its own edit; I did not trace the second | The excuse for an edit of the same parent is gone. An own edit counts if it is not revoked, or was ever valid |
 

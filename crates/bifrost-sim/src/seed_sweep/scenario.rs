@@ -338,6 +338,10 @@ impl Scenario {
             config.sync.is_new_identity = false;
         });
         self.checker.record_disk_loss(&self.simulation, index);
+        let config = &self.simulation.scheduler.get_node(index).config;
+        if kept_marker.is_some() || config.sync.disk_marker.is_none() {
+            self.checker.record_unmarked_loss(index);
+        }
     }
 
     fn record_transfer(&mut self, downloader: usize) {

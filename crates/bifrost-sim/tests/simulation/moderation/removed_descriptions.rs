@@ -10,9 +10,12 @@ const VANDAL: usize = 2;
 const ABSENT_MEMBER: usize = 3;
 
 /// Returns whether the version at [`WIPED_MEMBER`] is above the spam's when it shows an edit by `author`.
-fn is_next_version_higher(author: usize) -> bool {
+/// With `is_restored`, it gets an earlier image of its disk, with the same marker, instead of a wipe.
+fn is_next_version_higher(author: usize, is_restored: bool) -> bool {
     let mut config = SimulationConfig::with_members(1, 6).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
+    // No neighbor can reveal the restore of an image from before the first start.
+    let snapshot = Simulation::new(config.clone()).take_snapshot(WIPED_MEMBER);
     let mut simulation = start_community(config);
     simulation.stop(ABSENT_MEMBER);
     submit_edit(&mut simulation, VANDAL, 7, "Spam");
@@ -21,7 +24,10 @@ fn is_next_version_higher(author: usize) -> bool {
     let request = make_rollback(Target::Key(simulation.get_peer_id(VANDAL)), true);
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(30));
-    simulation.wipe(WIPED_MEMBER);
+    match is_restored {
+        true => simulation.restore(WIPED_MEMBER, &snapshot),
+        false => simulation.wipe(WIPED_MEMBER),
+    }
     simulation.start(WIPED_MEMBER);
     simulation.start(ABSENT_MEMBER);
     simulation.run_for(seconds(60));
@@ -42,7 +48,7 @@ fn is_next_version_higher(author: usize) -> bool {
 #[test]
 fn own_description_after_a_disk_loss_has_a_higher_version_than_the_removed_one() {
     assert!(
-        is_next_version_higher(WIPED_MEMBER),
+        is_next_version_higher(WIPED_MEMBER, false),
         "a wiped peer lacks the generation of a removed description"
     );
 }
@@ -50,7 +56,7 @@ fn own_description_after_a_disk_loss_has_a_higher_version_than_the_removed_one()
 #[test]
 fn description_by_an_author_that_missed_the_rollback_has_a_higher_version_than_the_removed_one() {
     assert!(
-        is_next_version_higher(ABSENT_MEMBER),
+        is_next_version_higher(ABSENT_MEMBER, false),
         "a wiped peer lacks the generation of a removed description"
     );
 }
@@ -75,4 +81,13 @@ fn wiped_peer_takes_a_generation_that_only_guests_have() {
         simulation.is_ready(0)
     });
     assert!(simulation.get_shown(0, spam.video()).unwrap().version() >= expected);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an undetected restore loses the generation of an absence")]
+fn description_after_an_undetected_restore_has_a_higher_version_than_the_removed_one() {
+    assert!(
+        is_next_version_higher(WIPED_MEMBER, true),
+        "known issue: an undetected restore loses the generation of an absence"
+    );
 }
