@@ -38,3 +38,35 @@ The count overstates the progress: two entries went because the code changed, an
 | 5 | Spam is shown up to the guest allowance | A newcomer without uploads and a fake key present the same evidence. Only closing the allowance removes this, and a moderator can do that |
 | 5 | A partition has two allowances, and a total restart refills it | A single count would need agreement across the partition, so one side would stop all guests. Storing the count would remove the second half, at a write for each endorsement on every member, to save one burst after an event that an attacker cannot cause |
 | 5 | A flood can fill the downlink | The packets have used the link before the peer sees them |
+
+## Release 0.5.0
+
+A model listed every exception that the documents make, on any page, and each was examined again. These were narrowed or removed; their `bug-` files have the details.
+
+| Exception | Now |
+|---|---|
+| A corrupt edit in custody is not fetched again | Removed. A scrub of other history would be a new feature |
+| An author stops offering a proposal after 30 days | Removed |
+| A losing edit needs its author's disk | Neighbors return it, and it is listed. Only the author can sign a merge |
+| Packet loss slows a catch-up beyond the 10 minutes | Removed |
+| Ids and versions need a member online | Guests converge at a limited rate |
+| A restored block device is not detected | A neighbor from after the backup reveals it |
+| A restarted community answers before the holders return | It waits 45 s. An unlimited wait would break convergence if they never return |
+| Newcomers lack the edits that a block of 0.3.0 kept | They need a moderator or a member of that release, because a guest's word proves nothing |
+| Two logs of one key count bytes twice | Removed |
+
+These stay, besides those above:
+
+| Exception | Reason |
+|---|---|
+| A revocation with a lost page has no effect | Nobody has the list |
+| A revocation shows earlier text | That is its purpose, and the version still rises |
+| A rollback misses a falsely dated edit that has not arrived | [No peer can tell it](bug-rollback-misses-backdated-edit.md) from an honest one |
+| A peer waits without a limit after a disk loss | Otherwise it could go back |
+| Reports of suspects, routes and claims of stripes are unproven | Proofs would be a new feature, and a malformed packet cannot be proved to a third peer |
+| A free rider that lies or changes its key is not `unfair` | Keys are free, and no third party may make a peer `unfair` |
+| Spent bytes pay again while all replicas are offline | The alternative is no payment after any disk loss |
+| Reputation has two hops, and a guest's edit needs a member | Either change needs a new defence against fake keys |
+| Only a protected fix resists ordinary edits | An unprotected fix is the moderator's choice |
+| A restart of all peers refills the allowance | Storing the meter would fix it. That was not attempted |
+| Some members must accept inbound UDP | Without any reachable peer, two peers behind NAT need a server to meet |
