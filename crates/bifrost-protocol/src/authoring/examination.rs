@@ -1,5 +1,6 @@
 //! Decides, in a job, what became of the own edits of one video.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -7,14 +8,15 @@ use std::time::Duration;
 use bifrost_record::{
     Authority, Body, EditId, Field, MAX_COMPARED_VERSION_COUNT, PeerId, Rank, RoleTable, Validity,
     VerifiedEdit, VideoKey, is_change_included, is_change_inherited, is_change_redundant,
-    merge_bodies, remove_undone_changes,
+    is_change_shared, merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
 use super::own_edit::{OwnEdit, check_own_headers};
-use super::rebase::{Plan, Rebase};
+use super::rebase::{Plan, Rebase, RemainingChange};
 use super::reverts::{
     MissingText, RevertFinder, TEXT_FIELDS, extract_field, list_wrongly_reverted_fields,
+    remove_merged_changes,
 };
 use super::table::{Entry, MergeRecord, State, make_fetched_parent_write, read_examined_rank};
 use crate::errors::ConflictCause;
@@ -26,7 +28,7 @@ const MAX_REEXAMINED_COUNT: usize = 16;
 /// The same after a revocation has lowered the winner.
 const MAX_RESTORED_REEXAMINED_COUNT: usize = 1024;
 /// Limit on the ancestors of a reapplied edit that are searched for others that lost with it.
-const MAX_LOST_ANCESTOR_COUNT: usize = 16;
+pub(super) const MAX_LOST_ANCESTOR_COUNT: usize = 16;
 /// An overlap is merged again with each of this many later versions.
 const EAGER_RETRY_COUNT: u64 = 16;
 /// A video with only imported edits gets a record once its examination reads this many versions.
@@ -372,7 +374,12 @@ impl Examiner<'_> {
                 // The text that the edit changed can itself descend from a lower witness.
                 let is_doubtful = is_concurrent
                     && (witness < *rank || self.may_reapply_ancestor(own, transition));
-                (!is_doubtful || was_changed()).then_some(witness)
+                // A reapplication can also bring the text that the edit had replaced.
+                let mut is_reversed = || {
+                    previous.is_some_and(|previous| has_replaced_text(own, previous, winner))
+                        && self.may_reapply_ancestor(own, transition)
+                };
+                (!is_doubtful || was_changed() && !is_reversed()).then_some(witness)
             }
             _ => None,
         };
@@ -559,45 +566,60 @@ impl Examiner<'_> {
                 is_concurrent: false,
             });
         }
-        let state = rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
-            if fork_rank.is_none() {
-                // The fork is below the higher of the gaps in the two histories.
-                let gaps = [own.edit.id(), winner.id()].map(|id| ancestry.find_gap(&id));
-                let child = gaps.into_iter().flatten().max_by_key(|node| node.rank);
-                if let Some(child) = child.filter(|child| self.fetched.can_fetch_parent(child)) {
-                    let (child, min_rank) = (Box::new(child), Box::new(child.rank));
-                    return Err(ExaminationError::MissingAncestors { child, min_rank });
+        let state = rebase.add_edit(
+            own,
+            successor,
+            later_edits,
+            lost_ids,
+            |change, current, merged| {
+                if fork_rank.is_none() {
+                    // The fork is below the higher of the gaps in the two histories.
+                    let gaps = [own.edit.id(), winner.id()].map(|id| ancestry.find_gap(&id));
+                    let child = gaps.into_iter().flatten().max_by_key(|node| node.rank);
+                    if let Some(child) = child.filter(|child| self.fetched.can_fetch_parent(child))
+                    {
+                        let (child, min_rank) = (Box::new(child), Box::new(child.rank));
+                        return Err(ExaminationError::MissingAncestors { child, min_rank });
+                    }
                 }
-            }
-            let fields = self.list_dependent_fields(own, fork_rank, ancestry, current);
-            if !fields.is_empty() {
-                return Ok(Some(ConflictCause::Overlap(fields)));
-            }
-            let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
-            let mut versions = ancestry.list_ancestors(fork_rank);
-            if let Some((base, fork)) = own
-                .get_base()
-                .zip(fork_rank.and_then(|rank| ancestry.read_body(&rank.id)))
-            {
-                let bodies = [&fork, &base, &own.edit.body, &winner.body];
-                let fields = list_wrongly_reverted_fields(bodies, ancestry, &versions, &known_ids);
+                let fields = self.list_dependent_fields(own, fork_rank, ancestry, current);
                 if !fields.is_empty() {
                     return Ok(Some(ConflictCause::Overlap(fields)));
                 }
-            }
-            versions.retain(|node| {
-                node.original.is_none_or(|id| !known_ids.contains(&id))
-                    && !own.get_complete_reapplications().contains(&node.rank.id)
-            });
-            match reverts.find_overlaps(ancestry, &versions, current, merged) {
-                Ok(fields) => Ok((!fields.is_empty()).then_some(ConflictCause::Overlap(fields))),
-                Err(MissingText::Parent(child)) if self.fetched.can_fetch_parent(&child) => {
-                    let min_rank = Box::new(fork_rank.unwrap_or(own.entry.rank));
-                    Err(ExaminationError::MissingAncestors { child, min_rank })
+                let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
+                let mut versions = ancestry.list_ancestors(fork_rank);
+                if let Some(fork) = fork_rank.and_then(|rank| ancestry.read_body(&rank.id)) {
+                    let lost_ancestors =
+                        Vec::from_iter(self.iter_ancestors(own).take(known_ids.len()));
+                    let fields =
+                        list_shared_revert_fields(own, change, &fork, &lost_ancestors, || {
+                            remove_merged_changes(
+                                &winner.body,
+                                ancestry,
+                                &versions,
+                                &lost_ancestors,
+                            )
+                        });
+                    if !fields.is_empty() {
+                        return Ok(Some(ConflictCause::Overlap(fields)));
+                    }
                 }
-                Err(_) => Ok(Some(ConflictCause::MissingHistory)),
-            }
-        })?;
+                versions.retain(|node| {
+                    node.original.is_none_or(|id| !known_ids.contains(&id))
+                        && !own.get_complete_reapplications().contains(&node.rank.id)
+                });
+                match reverts.find_overlaps(ancestry, &versions, current, merged) {
+                    Ok(fields) => {
+                        Ok((!fields.is_empty()).then_some(ConflictCause::Overlap(fields)))
+                    }
+                    Err(MissingText::Parent(child)) if self.fetched.can_fetch_parent(&child) => {
+                        let min_rank = Box::new(fork_rank.unwrap_or(own.entry.rank));
+                        Err(ExaminationError::MissingAncestors { child, min_rank })
+                    }
+                    Err(_) => Ok(Some(ConflictCause::MissingHistory)),
+                }
+            },
+        )?;
         Ok(match state {
             State::Conflict(ConflictCause::Overlap(_))
                 if self.undoes_only_lost_text(own, fork_rank, ancestry, winner)
@@ -627,23 +649,36 @@ impl Examiner<'_> {
         else {
             return false;
         };
+        let lost_nodes = ancestry.list_branch_changes((&own.edit).into(), fork_rank);
+        let mut repetitions = ancestry.list_ancestors(fork_rank);
+        repetitions.retain(|node| {
+            (lost_nodes.iter())
+                .any(|lost| node.may_repeat_change(lost) || lost.may_repeat_change(node))
+        });
         let is_void = |field| {
             let [base, own, fork, winner] = [&*base, &own.edit.body, &fork, &winner.body]
                 .map(|body| extract_field(body, field));
-            is_change_redundant(&base, &own, &winner)
-                || own == fork && !is_change_included(&fork, &base, &winner)
-        };
-        let lost_nodes = ancestry.list_branch_changes((&own.edit).into(), fork_rank);
-        let shares_change = |node: &Node| {
-            (lost_nodes.iter())
-                .any(|lost| node.may_repeat_change(lost) || lost.may_repeat_change(node))
+            if is_change_redundant(&base, &own, &winner) {
+                return true;
+            } else if own != fork || is_change_shared(&fork, &base, &winner) {
+                return false;
+            }
+            let read_field = |id: EditId| Some(extract_field(&ancestry.read_body(&id)?, field));
+            let shares_earlier_change = (lost_nodes.iter().take(MAX_LOST_ANCESTOR_COUNT).skip(1))
+                .filter_map(|node| read_field(node.rank.id))
+                .map(|lost| remove_undone_changes(&fork, &lost, &base))
+                .any(|lost| lost != fork && is_change_shared(&fork, &lost, &winner));
+            !shares_earlier_change
+                && repetitions.iter().all(|node| {
+                    (read_field(node.rank.id).zip(node.parent.and_then(read_field)))
+                        .is_some_and(|(after, before)| after == before)
+                })
         };
         own.is_text_change()
             && !winner.body.deleted
             && [Field::Title, Field::Tags, Field::Synopsis]
                 .into_iter()
                 .all(is_void)
-            && !ancestry.list_ancestors(fork_rank).iter().any(shares_change)
     }
 
     /// Lists the fields in which `own` changes the words of an ancestor since `fork_rank` that
@@ -774,6 +809,44 @@ impl Examiner<'_> {
                 _ => own.is_included_in(transition.winner),
             }
     }
+}
+
+/// Lists the fields in which `own`, or a successor that replaced its `change`, undoes a change of
+/// `lost_ancestors` that another author has made too. The first of them is the parent of `own`.
+fn list_shared_revert_fields(
+    own: &OwnEdit,
+    change: &RemainingChange,
+    fork: &Body,
+    lost_ancestors: &[VerifiedEdit],
+    remove_lost_changes: impl FnOnce() -> Body,
+) -> Vec<Field> {
+    let Some(base) = lost_ancestors.first().map(|parent| &parent.body) else {
+        return Vec::new();
+    };
+    let other = LazyCell::new(remove_lost_changes);
+    let mut fields = Vec::new();
+    for ancestor in lost_ancestors {
+        let lost = remove_undone_changes(fork, &ancestor.body, base);
+        let reverted = list_wrongly_reverted_fields([fork, &lost, &own.edit.body], &other);
+        fields.extend(reverted.into_iter().filter(|field| {
+            *field == Field::Deleted
+                || extract_field(base, *field) != extract_field(&own.edit.body, *field)
+        }));
+    }
+    for tip in &change.tips {
+        let reverted = list_wrongly_reverted_fields([fork, base, tip], &other);
+        fields.extend(reverted.into_iter().filter(|field| {
+            let [base, own, tip] =
+                [base, &change.body, tip].map(|body| extract_field(body, *field));
+            !is_change_included(&base, &own, &tip)
+        }));
+    }
+    let all_fields = [Field::Title, Field::Tags, Field::Synopsis, Field::Deleted];
+    Vec::from_iter(
+        all_fields
+            .into_iter()
+            .filter(|field| fields.contains(field)),
+    )
 }
 
 /// Returns the oldest reapplication below the winner that has the change of `own`. One that repeats

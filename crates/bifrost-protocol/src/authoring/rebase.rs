@@ -38,6 +38,14 @@ pub(super) struct Plan {
     pub merge_writes: Vec<Write>,
 }
 
+/// What the successors of an edit have left of its change.
+pub(super) struct RemainingChange {
+    /// The text of the edit without the parts that they undid.
+    pub body: Body,
+    /// The last text of each branch of successors.
+    pub tips: Vec<Body>,
+}
+
 /// Takes the edits that lost in ascending rank, and collects a [`Plan`].
 pub(super) struct Rebase<'a> {
     reader: &'a dyn StoreReader,
@@ -82,14 +90,18 @@ impl<'a> Rebase<'a> {
 
     /// Returns the state of `own`, from which the winner does not descend. `successor` is a version
     /// that had its change. Reapplications of its ancestors `lost_ids` count as no successors.
-    /// `check_reverts` gets the body before and after a merge without conflicts.
+    /// `check_reverts` gets the change, and the body before and after a merge without conflicts.
     pub fn add_edit(
         &mut self,
         own: &OwnEdit,
         successor: Option<&VerifiedEdit>,
         later_edits: &[OwnEdit],
         lost_ids: &[EditId],
-        check_reverts: impl FnOnce(&Body, &Body) -> Result<Option<ConflictCause>, ExaminationError>,
+        check_reverts: impl FnOnce(
+            &RemainingChange,
+            &Body,
+            &Body,
+        ) -> Result<Option<ConflictCause>, ExaminationError>,
     ) -> Result<State, ExaminationError> {
         let edit = &own.edit;
         let is_chained = self.chain_end.is_some() && edit.parent() == self.chain_end;
@@ -102,10 +114,11 @@ impl<'a> Rebase<'a> {
         if own.is_protection_missing(self.winner) {
             return Ok(State::Conflict(ConflictCause::Protection));
         }
-        let (body, undoing_ids) =
+        let (change, undoing_ids) =
             self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
+        let body = &change.body;
         let current = (self.plan.as_ref()).map_or(&self.winner.body, |plan| &plan.body);
-        let is_included = is_change_redundant(&base, &body, current);
+        let is_included = is_change_redundant(&base, body, current);
         let merge_write = own.make_merge_write(undoing_ids);
         if is_included && self.plan.is_none() {
             self.merge_writes.extend(merge_write);
@@ -114,7 +127,7 @@ impl<'a> Rebase<'a> {
                 is_concurrent: !body.has_equal_text(&base),
             });
         }
-        let merge = merge_bodies(&base, &body, current);
+        let merge = merge_bodies(&base, body, current);
         let attempt_count = own.entry.reapplications.len();
         let kind = match edit.is_protected() && edit.is_fix() {
             true => EditKind::ReappliedFix,
@@ -127,7 +140,7 @@ impl<'a> Rebase<'a> {
         if !is_included && !merge.conflicts.is_empty() {
             return Ok(State::Conflict(ConflictCause::Overlap(merge.conflicts)));
         } else if !is_included
-            && let Some(fields) = self.find_own_overlap(own, &base, &body, later_edits)
+            && let Some(fields) = self.find_own_overlap(own, &base, body, later_edits)
         {
             return Ok(State::Conflict(ConflictCause::Overlap(fields)));
         } else if kind == EditKind::ReappliedFix && !self.winner.is_protected() {
@@ -141,7 +154,7 @@ impl<'a> Rebase<'a> {
             return Ok(State::Conflict(ConflictCause::MissingHistory));
         } else if attempt_count >= MAX_REAPPLICATION_COUNT {
             return Ok(State::Conflict(ConflictCause::Contention));
-        } else if !is_included && let Some(cause) = check_reverts(current, &merge.body)? {
+        } else if !is_included && let Some(cause) = check_reverts(&change, current, &merge.body)? {
             return Ok(State::Conflict(cause));
         }
         // A reapplication is reviewed under the id of its last edit. If moderators may already have
@@ -176,7 +189,7 @@ impl<'a> Rebase<'a> {
         Ok(State::Waiting)
     }
 
-    /// Returns the text of `own` without the parts that successors undid, and those successors.
+    /// Returns the change of `own` without the parts that successors undid, and those successors.
     fn compute_remaining_change(
         &self,
         own: &OwnEdit,
@@ -184,7 +197,7 @@ impl<'a> Rebase<'a> {
         successor: Option<&VerifiedEdit>,
         later_edits: &[OwnEdit],
         lost_ids: &[EditId],
-    ) -> (Body, Vec<EditId>) {
+    ) -> (RemainingChange, Vec<EditId>) {
         let (edit, versions) = (&own.edit, self.list_recent_versions());
         // A guest's own successor counts although it has no endorsement.
         let own_successors = (later_edits.iter())
@@ -244,15 +257,15 @@ impl<'a> Rebase<'a> {
                 .filter(|(version, _)| !parent_ids.contains(&version.id())),
         );
         tips.sort_by_key(|(version, _)| std::cmp::Reverse(*version.rank()));
-        let body = (tips.iter().take(MAX_BRANCH_COUNT))
-            .fold(edit.body.clone(), |body, (_, tip)| {
-                remove_undone_changes(base, &body, tip)
-            });
+        let tips = Vec::from_iter((tips.iter().take(MAX_BRANCH_COUNT)).map(|(_, tip)| tip.clone()));
+        let body = tips.iter().fold(edit.body.clone(), |body, tip| {
+            remove_undone_changes(base, &body, tip)
+        });
         successors.retain(|(_, other)| {
             body != edit.body && remove_undone_changes(base, &edit.body, other) != edit.body
         });
         (
-            body,
+            RemainingChange { body, tips },
             Vec::from_iter(successors.iter().map(|(version, _)| version.id())),
         )
     }

@@ -3,6 +3,7 @@
 //! A three-way merge cannot distinguish reverted text from unchanged text. So the result of a merge
 //! is also compared with each concurrent change that the winner no longer has.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use bifrost_record::{
@@ -11,6 +12,7 @@ use bifrost_record::{
 };
 
 use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
+use super::examination::MAX_LOST_ANCESTOR_COUNT;
 
 pub(super) const TEXT_FIELDS: [Field; 2] = [Field::Title, Field::Synopsis];
 
@@ -144,37 +146,61 @@ impl<'a> RevertFinder<'a> {
     }
 }
 
-/// Lists the fields in which `own` undoes a change of its ancestors `lost_ids` that another author has
-/// made too. Its reapplication would also undo that author's change, which it has not seen.
-/// `versions` are `winner` and its ancestors since `fork`.
-pub(super) fn list_wrongly_reverted_fields(
-    [fork, base, own, winner]: [&Body; 4],
+/// Returns `winner` without the changes of those `versions` that merge one of `lost_ancestors`.
+/// `versions` are `winner` and its ancestors since the fork.
+pub(super) fn remove_merged_changes(
+    winner: &Body,
     ancestry: &Ancestry<'_>,
     versions: &[Node],
-    lost_ids: &[EditId],
-) -> Vec<Field> {
-    let reverted = remove_undone_changes(fork, base, own);
-    if reverted.has_equal_text(base) {
-        return Vec::new();
-    }
-    let merges = versions.iter().filter(|node| node.is_merge_of(lost_ids));
-    let without_lost_changes = merges
+    lost_ancestors: &[VerifiedEdit],
+) -> Body {
+    let lost_ids = Vec::from_iter(lost_ancestors.iter().map(|edit| edit.get_change_id()));
+    // Only an edit that no version names can be a part of a shared reapplication.
+    let unnamed_nodes = Vec::from_iter(
+        (lost_ancestors.iter())
+            .filter(|edit| {
+                !versions
+                    .iter()
+                    .any(|node| node.is_merge_of(&[edit.get_change_id()]))
+            })
+            .map(Node::from),
+    );
+    let merges = versions.iter().filter(|node| {
+        node.is_merge_of(&lost_ids)
+            || unnamed_nodes
+                .iter()
+                .any(|lost| node.may_repeat_change(lost))
+    });
+    merges
         .filter_map(|node| {
             ancestry
                 .read_body(&node.rank.id)
                 .zip(ancestry.read_body(&node.parent?))
         })
-        .take(lost_ids.len())
+        .take(MAX_LOST_ANCESTOR_COUNT)
         .fold(winner.clone(), |body, (merge, parent)| {
             merge_bodies(&merge, &parent, &body).body
-        });
+        })
+}
+
+/// Lists the fields in which `own` undoes a change from `fork` to `base` that another author has made
+/// too. Its reapplication would also undo that author's change, which it has not seen.
+/// `without_lost_changes` is the result of [`remove_merged_changes`].
+pub(super) fn list_wrongly_reverted_fields(
+    [fork, base, own]: [&Body; 3],
+    without_lost_changes: &LazyCell<Body, impl FnOnce() -> Body>,
+) -> Vec<Field> {
+    let reverted = remove_undone_changes(fork, base, own);
+    if reverted.has_equal_text(base) {
+        return Vec::new();
+    }
     if without_lost_changes.deleted != reverted.deleted {
         return vec![Field::Deleted];
     }
     let mut fields = vec![Field::Title, Field::Tags, Field::Synopsis];
     fields.retain(|field| {
         let [base, reverted, other] =
-            [base, &reverted, &without_lost_changes].map(|body| extract_field(body, *field));
+            [base, &reverted, without_lost_changes].map(|body| extract_field(body, *field));
         !is_change_redundant(&base, &reverted, &other)
             && merge_bodies(&base, &reverted, &other).conflicts.is_empty()
     });

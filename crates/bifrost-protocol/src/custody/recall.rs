@@ -35,6 +35,8 @@ pub(super) struct RecallState {
     has_lost_disk: bool,
     /// The value of [`REMAINING_COUNT`], once it is read.
     remaining_count: Option<usize>,
+    /// The neighbors that have reduced `remaining_count` since the start.
+    counted_peers: BTreeSet<PeerId>,
     /// The neighbors that await an answer. One job at a time reads for them.
     requesting_links: BTreeSet<LinkId>,
     is_job_running: bool,
@@ -148,8 +150,10 @@ impl Custody {
             && let Some(state) = self.get_custody_link(context, link)
             && state.recall.requested_page_count == 0
         {
-            self.recall
-                .set_remaining_count(context, remaining_count - 1);
+            if self.recall.counted_peers.insert(context.links[&link].peer) {
+                self.recall
+                    .set_remaining_count(context, remaining_count - 1);
+            }
             self.request_recall_page(context, link);
         }
     }

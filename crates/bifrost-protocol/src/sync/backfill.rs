@@ -270,6 +270,36 @@ mod tests {
     use crate::store::Write;
 
     #[test]
+    #[should_panic(expected = "known issue: a gap below an old retained parent stays")]
+    fn gap_below_a_retained_parent_is_found_after_examined_versions() {
+        let mut fixture = Fixture::new(OWNER, ());
+        let mut missing = fixture.sign_edit(OWNER, None, "Missing");
+        for _ in 0..8 {
+            missing = fixture.sign_edit(OWNER, Some(&missing), "Missing");
+        }
+        let edit = fixture.sign_edit(OWNER, Some(&missing), "Retained");
+        fixture.context.write(Write::Retain { edit: edit.clone() });
+        let mut examined = None;
+        for _ in 0..6 {
+            examined = Some(fixture.add_winner(OWNER, examined.as_ref(), "Examined"));
+        }
+        fixture.add_winner(OWNER, Some(&edit), "Winner");
+        let list_ids = |examined_ms| {
+            list_missing_parents(
+                &*fixture.context.reader,
+                VIDEO.compute_key(),
+                0,
+                examined_ms,
+            )
+        };
+        assert_eq!(list_ids(0), [missing.id()]);
+        assert!(
+            list_ids(u64::MAX) == [missing.id()],
+            "known issue: a gap below an old retained parent stays"
+        );
+    }
+
+    #[test]
     fn gap_below_a_retained_parent_is_found() {
         let mut fixture = Fixture::new(OWNER, ());
         let missing = fixture.sign_edit(OWNER, None, "Missing");

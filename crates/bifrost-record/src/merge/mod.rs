@@ -109,7 +109,17 @@ pub fn merge_edit(
 
 /// Returns whether the whole change is in `current`, possibly beside others.
 pub fn is_change_included(base: &Body, own: &Body, current: &Body) -> bool {
-    contains_change(base, own, current, is_text_included)
+    contains_change(base, own, current, |base, own, current| {
+        is_text_included([base, own, current], true)
+    })
+}
+
+/// Like [`is_change_included`], for a concurrent text. Other sentences at the position of deleted
+/// ones are then a rewrite, and no addition after an equal deletion.
+pub fn is_change_shared(base: &Body, own: &Body, other: &Body) -> bool {
+    contains_change(base, own, other, |base, own, other| {
+        is_text_included([base, own, other], false)
+    })
 }
 
 /// Like [`is_change_included`], for a text whose authors may not have seen the change. They must

@@ -313,3 +313,15 @@ fn moves_merge_with_the_correction_of_a_separate_sentence() {
     .map(|sentences| sentences.join(" "));
     assert_eq!(merge_synopses(&base, &own, &other), Some(expected));
 }
+
+#[test]
+fn removal_of_an_added_sentence_is_no_move_despite_a_common_word() {
+    let [base, own, successor, expected] = [
+        "Nobody sleeps. Fog rises. Dogs guard the pier. It ends well.",
+        "Nobody sleeps. Spies poison the cook. Fog rises. It ends well.",
+        "Nobody sleeps. Fog rises. It ends well. Restored from the negative.",
+        "Nobody sleeps. Fog rises. It ends well.",
+    ]
+    .map(make_body);
+    assert_eq!(remove_undone_changes(&base, &own, &successor), expected);
+}

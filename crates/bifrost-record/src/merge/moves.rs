@@ -128,15 +128,40 @@ pub(super) fn list_sentence_links(diffs: [&TextDiff; 2]) -> Vec<RangeLink> {
     links
 }
 
-/// Returns whether `text` has a term less often than all `sources`, or more often.
-pub(super) fn has_half_move(text: &str, sources: [&[&str]; 3]) -> bool {
+/// Returns whether one of `replacements`, which turn the second of `sources` into `text`, applies
+/// only one end of a move. `text` then has half of what it changes in one sentence less often than all
+/// `sources`, or more often. Unrelated sentences share fewer terms.
+pub(super) fn has_half_move(
+    text: &str,
+    sources: [&[&str]; 3],
+    replacements: &[(Range<usize>, String)],
+) -> bool {
     let counts = count_terms(&Vec::from_iter(text.split_word_bounds()));
-    let sources = sources.map(count_terms);
-    (counts.keys().chain(sources[0].keys())).any(|term| {
-        let orders = sources
-            .each_ref()
-            .map(|source| counts.get(term).cmp(&source.get(term)));
+    let source_counts = sources.map(count_terms);
+    let is_outlier = |term: &String| {
+        let orders =
+            (source_counts.each_ref()).map(|source| counts.get(term).cmp(&source.get(term)));
         orders[0].is_ne() && orders == [orders[0]; 3]
+    };
+    let has_moved_terms = |tokens: &[&str], other: &[&str]| {
+        let changed = combine_counts(
+            &count_terms(tokens),
+            &count_terms(other),
+            usize::saturating_sub,
+        );
+        tokens
+            .split(|token| is_sentence_end(token))
+            .any(|sentence| {
+                let terms = combine_counts(&count_terms(sentence), &changed, usize::min);
+                let mut outliers = terms.clone();
+                outliers.retain(|term, _| is_outlier(term));
+                !outliers.is_empty() && 2 * outliers.len() >= terms.len()
+            })
+    };
+    replacements.iter().any(|(region, replacement)| {
+        let before = &sources[1][region.clone()];
+        let after = Vec::from_iter(replacement.split_word_bounds());
+        has_moved_terms(before, &after) || has_moved_terms(&after, before)
     })
 }
 

@@ -62,8 +62,12 @@ pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> Stri
             replacements.push((region.clone(), undo.apply_hunks(region, hunks).concat()));
         }
     }
-    let text = replace_regions(&undo.before, replacements);
-    match has_half_move(&text, [&undo.after, &undo.before, &later.after]) {
+    let text = replace_regions(&undo.before, replacements.clone());
+    match has_half_move(
+        &text,
+        [&undo.after, &undo.before, &later.after],
+        &replacements,
+    ) {
         true => own.to_owned(),
         false => text,
     }
@@ -92,17 +96,24 @@ fn list_undone_hunks<'a>(
 }
 
 /// Returns whether `current` has all words that `own` added to `base`, and none that it removed.
-pub(super) fn is_text_included(base: &str, own: &str, current: &str) -> bool {
+/// With `is_successor`, `current` may have unrelated sentences at the position of deleted ones.
+pub(super) fn is_text_included([base, own, current]: [&str; 3], is_successor: bool) -> bool {
     let merge = merge_text(base, own, current);
     if !merge.has_conflict {
         return merge.text == current;
     }
     let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, current));
-    (list_regions([&undo, &later]).iter()).all(|region| is_region_included(&undo, &later, region))
+    (list_regions([&undo, &later]).iter())
+        .all(|region| is_region_included(&undo, &later, region, is_successor))
 }
 
 /// Returns whether the diff `later` keeps each change in `region` that the diff `undo` reverses.
-fn is_region_included(undo: &TextDiff, later: &TextDiff, region: &Range<usize>) -> bool {
+fn is_region_included(
+    undo: &TextDiff,
+    later: &TextDiff,
+    region: &Range<usize>,
+    is_successor: bool,
+) -> bool {
     let (base, current) = (undo.apply_region(region), later.apply_region(region));
     let [base_words, own_words, current_words] =
         [&base, &undo.before[region.clone()], &current].map(list_words);
@@ -112,7 +123,10 @@ fn is_region_included(undo: &TextDiff, later: &TextDiff, region: &Range<usize>) 
         // Only spaces changed.
         return (changes.iter()).all(|change| later.find_hunks(&change.before).is_empty());
     }
-    if is_intact && is_unrelated_addition([&base, &undo.before[region.clone()], &current]) {
+    if is_successor
+        && is_intact
+        && is_unrelated_addition([&base, &undo.before[region.clone()], &current])
+    {
         return true;
     }
     let mut counts = BTreeMap::<&str, [usize; 3]>::new();

@@ -4,13 +4,13 @@ use super::*;
 
 const AUTHOR: usize = 2;
 
-fn start_with_disk_markers(seed: u64) -> Simulation {
+pub(super) fn start_with_disk_markers(seed: u64) -> Simulation {
     let mut config = SimulationConfig::with_roles(seed, 2, 8, 0).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
     start_community(config)
 }
 
-fn replace_authors_disk(simulation: &mut Simulation) {
+pub(super) fn replace_authors_disk(simulation: &mut Simulation) {
     simulation.wipe(AUTHOR);
     simulation.start(AUTHOR);
     simulation.run_for(seconds(300));
@@ -97,5 +97,33 @@ fn unendorsed_conflict_and_rejected_proposal_are_listed_after_a_disk_loss() {
             filter
         )),
         [[edit.id()], [proposal.id()]]
+    );
+}
+
+#[test]
+fn losing_edit_is_listed_after_many_reconnections_of_other_neighbors() {
+    let mut simulation = start_with_disk_markers(5);
+    let (holders, others) = ([3, 4, 5], [0, 1, 6, 7, 8, 9]);
+    simulation.partition(&[vec![AUTHOR, 3, 4, 5], others.to_vec()]);
+    let edit = set_title(&mut simulation, AUTHOR, "Left");
+    extend_branch(&mut simulation, 6, 2);
+    simulation.run_for(seconds(60));
+    for index in holders.into_iter().chain([AUTHOR]) {
+        simulation.stop(index);
+    }
+    simulation.heal();
+    replace_authors_disk(&mut simulation);
+    for index in others.repeat(20) {
+        simulation.stop(index);
+        simulation.start(index);
+        simulation.run_for(seconds(20));
+    }
+    for index in holders {
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(300));
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [edit.id()]
     );
 }

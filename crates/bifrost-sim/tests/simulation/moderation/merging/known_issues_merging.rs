@@ -1,5 +1,6 @@
 //! Open bugs of the merge and of outcomes. Each test fails once its bug is fixed.
 
+use super::disk_loss::{replace_authors_disk, start_with_disk_markers};
 use super::*;
 
 const AUTHOR: usize = 2;
@@ -81,5 +82,105 @@ fn rejection_of_an_absent_moderator_outlasts_the_undo_of_a_block() {
     assert!(
         !simulation.is_showing(0, &edit),
         "known issue: an undo shows an edit that an absent moderator rejected"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recall omits edits that lose later")]
+fn all_edits_that_lose_after_a_disk_loss_are_listed() {
+    let mut simulation = start_with_disk_markers(4);
+    simulation.partition(&[(0..9).collect(), vec![9]]);
+    simulation.run_for(seconds(60));
+    for (index, title) in [
+        (AUTHOR, "Left"),
+        (3, "Left side"),
+        (9, "First"),
+        (9, "Second"),
+        (9, "Third"),
+    ] {
+        for number in 0..100 {
+            submit_edit(&mut simulation, index, number, title);
+            simulation.run_for(seconds(1));
+        }
+    }
+    replace_authors_disk(&mut simulation);
+    assert!(simulation.get_peer(AUTHOR).is_ready());
+    heal_partition(&mut simulation);
+    let conflict_count = list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len();
+    assert!(conflict_count >= 64, "{conflict_count}");
+    assert!(
+        conflict_count == 100,
+        "known issue: a recall omits edits that lose later"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recall omits revoked edits")]
+fn revoked_edit_is_listed_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(5);
+    let edit = set_title(&mut simulation, AUTHOR, "Spam");
+    roll_back_peer(&mut simulation, AUTHOR);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Revoked),
+        [edit.id()]
+    );
+    replace_authors_disk(&mut simulation);
+    assert!(simulation.get_peer(AUTHOR).is_ready());
+    assert!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Revoked) == [edit.id()],
+        "known issue: a recall omits revoked edits"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a waiting imported edit is in no list")]
+fn imported_edit_is_listed_before_its_loss_is_examined() {
+    let (simulation, edit) = super::status::create_losing_import();
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+    assert!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Waiting) == [edit.id()],
+        "known issue: a waiting imported edit is in no list"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resolution has words that a successor removed")]
+fn resolution_omits_the_words_that_a_successor_removed() {
+    let mut simulation = start_partition(6);
+    let base = get_body(&simulation, AUTHOR);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = "Left".into();
+        body.synopsis += " Spoiler.";
+    });
+    change_body(&mut simulation, 3, |body| {
+        body.synopsis.clone_from(&base.synopsis)
+    });
+    submit_fix(&mut simulation, 1, 0, "Right", false);
+    change_body(&mut simulation, 1, |body| {
+        body.synopsis.clone_from(&base.synopsis)
+    });
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let resolution = reader.compute_resolution(&edit, &base, &get_body(&simulation, AUTHOR));
+    assert!(
+        !resolution.unwrap().merge.body.synopsis.contains("Spoiler"),
+        "known issue: a resolution has words that a successor removed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the undo of one of two additions is a needless conflict")]
+fn undo_of_one_of_two_additions_is_no_conflict() {
+    let mut simulation = start_partition(7);
+    set_title(&mut simulation, AUTHOR, "Restored Video 0 trailer");
+    let undo = set_title(&mut simulation, AUTHOR, "Restored Video 0");
+    set_title(&mut simulation, 6, "Video 0 remake");
+    extend_branch(&mut simulation, 6, 2);
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 0, 0), "Restored Video 0 remake");
+    assert!(
+        get_outcome(&simulation, &undo) != Outcome::Conflict,
+        "known issue: the undo of one of two additions is a needless conflict"
     );
 }

@@ -59,6 +59,11 @@ fn rollback_merges_a_conflict_below_many_newer_ones() {
     );
     roll_back_peer(&mut simulation, 1);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    let body = get_body(&simulation, 0);
+    assert_eq!(
+        (&*body.title, &body.synopsis),
+        ("Fixed", &edit.body.synopsis)
+    );
 }
 
 #[test]

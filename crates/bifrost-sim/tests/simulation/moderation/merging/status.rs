@@ -193,8 +193,8 @@ fn revocation_of_a_rejected_proposal_is_reported() {
     assert!(take_status_event(&mut simulation, &edit));
 }
 
-#[test]
-fn imported_edit_waits_until_its_loss_is_examined() {
+/// Returns an imported edit that has lost, before its examination.
+pub(super) fn create_losing_import() -> (Simulation, VerifiedEdit) {
     let mut simulation = start_with_guest(22);
     let base = add_tag(&mut simulation, 1, "noir");
     super::super::outcomes::import_title(&mut simulation, "Imported");
@@ -202,5 +202,11 @@ fn imported_edit_waits_until_its_loss_is_examined() {
     let winner = super::super::outcomes::sign_chain(&simulation, base.clone(), 5, &base.body);
     (simulation.call(1, |peer| peer.submit_foreign_edit(Edit::clone(&winner)))).unwrap();
     simulation.run_for(seconds(5));
+    (simulation, edit)
+}
+
+#[test]
+fn imported_edit_waits_until_its_loss_is_examined() {
+    let (simulation, edit) = create_losing_import();
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
 }
