@@ -26,6 +26,8 @@ const MAX_PAGE_COUNT: usize = 1024;
 /// Limits on the videos that are read for one page, and on each of its two kinds of edits.
 const MAX_VIDEO_COUNT: usize = 16_384;
 const MAX_EDIT_COUNT: usize = 64;
+/// The ancestors of a winner can still lose when a partition ends. Up to this age, all are listed.
+const MAX_PAGED_ANCESTOR_AGE_MS: u64 = 7 * 86_400_000;
 
 /// The start of a page: a video, and the lowest id of its edits.
 type Cursor = (VideoKey, Option<EditId>);
@@ -61,12 +63,14 @@ impl Default for RecallLinkState {
 }
 
 /// Lists the valid, pending and proposed edits of `author`, and returns the cursor of the next page.
-/// The pages have all from which the winner is not known to descend, and the newest others.
+/// The pages have all from which the winner is not known to descend, all since `since_ms`, and the
+/// newest others.
 fn list_authors_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     author: PeerId,
     cursor: Cursor,
+    since_ms: u64,
 ) -> Result<(Vec<Edit>, Option<Cursor>), StoreError> {
     let (mut lost_edits, mut ancestors, mut next_cursor) = (BTreeSet::new(), BTreeSet::new(), None);
     let keys =
@@ -95,7 +99,7 @@ fn list_authors_edits(
             ancestor_id = parent_ids.remove(&id).flatten();
         }
         for rank in own_ranks {
-            if !parent_ids.contains_key(&rank.id) {
+            if !parent_ids.contains_key(&rank.id) && rank.timestamp_ms < since_ms {
                 ancestors.insert((Reverse(rank.timestamp_ms), rank.id));
             } else if (key, Some(rank.id)) >= cursor {
                 lost_edits.insert((key, rank.id));
@@ -195,8 +199,11 @@ impl Custody {
             context.roles.clone(),
             context.links[&link].peer,
         );
+        let since_ms = context.unix_ms.saturating_sub(MAX_PAGED_ANCESTOR_AGE_MS);
         context.spawn_job(
-            move || list_authors_edits(&*reader, &roles, author, cursor).unwrap_or_default(),
+            move || {
+                list_authors_edits(&*reader, &roles, author, cursor, since_ms).unwrap_or_default()
+            },
             move |this: &mut Self, context, (edits, next_cursor)| {
                 let has_more = next_cursor.is_some();
                 if let Some(state) = this.get_custody_link(context, link)

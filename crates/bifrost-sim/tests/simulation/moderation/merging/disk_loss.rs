@@ -127,3 +127,34 @@ fn losing_edit_is_listed_after_many_reconnections_of_other_neighbors() {
         [edit.id()]
     );
 }
+
+/// Returns how many of 100 edits are listed if they lose after a disk loss at `age_seconds`.
+pub(super) fn count_later_conflicts(age_seconds: i64) -> usize {
+    let mut simulation = start_with_disk_markers(4);
+    simulation.partition(&[(0..9).collect(), vec![9]]);
+    simulation.run_for(seconds(60));
+    for (index, title) in [
+        (AUTHOR, "Left"),
+        (3, "Left side"),
+        (9, "First"),
+        (9, "Second"),
+        (9, "Third"),
+    ] {
+        for number in 0..100 {
+            submit_edit(&mut simulation, index, number, title);
+            simulation.run_for(seconds(1));
+        }
+    }
+    for index in 0..10 {
+        simulation.set_clock_offset(index, age_seconds * 1000);
+    }
+    replace_authors_disk(&mut simulation);
+    assert!(simulation.get_peer(AUTHOR).is_ready());
+    heal_partition(&mut simulation);
+    list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len()
+}
+
+#[test]
+fn all_edits_that_lose_after_a_disk_loss_are_listed() {
+    assert_eq!(count_later_conflicts(0), 100);
+}

@@ -86,31 +86,13 @@ fn rejection_of_an_absent_moderator_outlasts_the_undo_of_a_block() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recall omits edits that lose later")]
-fn all_edits_that_lose_after_a_disk_loss_are_listed() {
-    let mut simulation = start_with_disk_markers(4);
-    simulation.partition(&[(0..9).collect(), vec![9]]);
-    simulation.run_for(seconds(60));
-    for (index, title) in [
-        (AUTHOR, "Left"),
-        (3, "Left side"),
-        (9, "First"),
-        (9, "Second"),
-        (9, "Third"),
-    ] {
-        for number in 0..100 {
-            submit_edit(&mut simulation, index, number, title);
-            simulation.run_for(seconds(1));
-        }
-    }
-    replace_authors_disk(&mut simulation);
-    assert!(simulation.get_peer(AUTHOR).is_ready());
-    heal_partition(&mut simulation);
-    let conflict_count = list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len();
+#[should_panic(expected = "known issue: a recall omits old edits that lose later")]
+fn all_old_edits_that_lose_after_a_disk_loss_are_listed() {
+    let conflict_count = super::disk_loss::count_later_conflicts(8 * 86_400);
     assert!(conflict_count >= 64, "{conflict_count}");
     assert!(
         conflict_count == 100,
-        "known issue: a recall omits edits that lose later"
+        "known issue: a recall omits old edits that lose later"
     );
 }
 
