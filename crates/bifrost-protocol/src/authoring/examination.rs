@@ -704,10 +704,18 @@ impl Examiner<'_> {
                     let [after, before] =
                         [&pair[0], &pair[1]].map(|body| extract_field(body, *field));
                     let without_ancestor = merge_bodies(&after, &before, &base).body;
+                    // The ancestor's reapplication leaves out the part that `own` undid.
+                    let has_remainder = || {
+                        let remainder = remove_undone_changes(&without_ancestor, &base, &changed);
+                        remainder != without_ancestor
+                            && is_change_redundant(&base, &remainder, &current)
+                            && is_change_included(&without_ancestor, &remainder, &current)
+                    };
                     !merge_bodies(&base, &changed, &without_ancestor)
                         .conflicts
                         .is_empty()
                         && !is_change_included(&without_ancestor, &base, &current)
+                        && !has_remainder()
                 })
         });
         fields

@@ -136,3 +136,13 @@ fn branch_without_a_net_change_keeps_the_equal_change_of_another_author() {
         [Outcome::Conflict, Outcome::Conflict, Outcome::Included]
     );
 }
+
+#[test]
+fn successor_that_undid_a_part_of_its_parent_and_extended_the_rest_is_reapplied() {
+    let (mut simulation, _) = start_fork(7);
+    set_synopsis(&mut simulation, REVERTER, &format!("Fog rises. {DELETION}"));
+    let edit = set_synopsis(&mut simulation, REVERTER, REWRITE);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    assert_eq!(get_body(&simulation, 0).synopsis, REWRITE);
+}
