@@ -166,3 +166,50 @@ fn undo_of_one_of_two_additions_is_no_conflict() {
         "known issue: the undo of one of two additions is a needless conflict"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a resolution removes a successor's adjacent addition")]
+fn resolution_keeps_the_reapplied_addition_of_another_authors_successor() {
+    let mut simulation = start_partition(8);
+    let base = set_title(
+        &mut simulation,
+        6,
+        "The cook is the villain of the story. The ferry leaves.",
+    )
+    .body
+    .clone();
+    heal_partition(&mut simulation);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = set_title(
+        &mut simulation,
+        AUTHOR,
+        "A girl and a dog wait on the pier. The music is by a friend of the director. The ferry leaves.",
+    );
+    simulation.stop(AUTHOR);
+    set_title(
+        &mut simulation,
+        3,
+        "A girl and a dog wait on the pier. The music is by a friend of the director. It was filmed in the north of Norway. The ferry leaves.",
+    );
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    let current = get_body(&simulation, AUTHOR);
+    assert!(
+        current
+            .title
+            .contains("It was filmed in the north of Norway.")
+    );
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let resolution = reader.compute_resolution(&edit, &base, &current).unwrap();
+    assert!(
+        resolution
+            .merge
+            .body
+            .title
+            .contains("It was filmed in the north of Norway."),
+        "known issue: a resolution removes a successor's adjacent addition"
+    );
+}
