@@ -83,6 +83,13 @@ fn founder_with_a_deleted_store_syncs_before_it_is_ready() {
     std::fs::remove_dir_all(store_path).unwrap();
 
     let owner = TestNode::start(owner.directory, address, |_| {});
+    // The owner cannot tell this guest from one that has missed all grants, so its user decides.
+    wait_until("the owner has the edit, and waits for members", || {
+        owner.has_edit(&edit)
+            && owner.call(|peer| peer.get_syncing_cause())
+                == Some(bifrost_protocol::sync::SyncingCause::ReplacedDisk)
+    });
+    owner.call(|peer| peer.assume_current());
     wait_until("the owner is ready", || owner.call(|peer| peer.is_ready()));
     assert!(owner.has_edit(&edit));
 }
