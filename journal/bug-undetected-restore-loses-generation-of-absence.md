@@ -9,6 +9,7 @@ description under a lower version string.
 
 **Fix.** None; the bug is open. A listing at every start would cost each peer all absences of the catalog, so the fingerprints would have to
 cover them. I did not try that. My first test restored an ordinary image, and passed, because the neighbors revealed the restore. The sweep
-excuses this case only if the disk marker is missing or unchanged.
+excuses this case only if the disk marker is missing or unchanged. Seeds 3237 and 9878 restored a catalog without a stored marker; a model first
+took them for a race between a rollback and the listing, and dropped its change once no test failed without it.
 
 **Test.** `description_after_an_undetected_restore_has_a_higher_version_than_the_removed_one`, which is expected to fail.

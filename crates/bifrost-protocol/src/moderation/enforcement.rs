@@ -32,11 +32,19 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
                 .is_some_and(|kind| kind != EndorsementKind::Review);
     }
     // Only the rejecting moderator revokes a member's edit, so that its rollback covers that too.
+    // The owner takes over the rejections that its removal has kept.
+    let get_enforcer = |moderator| {
+        if roles.is_moderator(&moderator) {
+            moderator
+        } else {
+            roles.get_owner()
+        }
+    };
     !winner.is_fix()
         && !roles.is_moderator(&winner.author())
         && matches!(
             read_review_decision(&*context.reader, roles, &winner.get_change_id()),
-            Ok(Some(decision)) if decision.accepted_as.is_none() && decision.moderator == context.peer_id()
+            Ok(Some(decision)) if decision.accepted_as.is_none() && get_enforcer(decision.moderator) == context.peer_id()
         )
 }
 

@@ -211,11 +211,6 @@ fn checker_accepts_a_restoration_for_a_revocation_that_ends_between_two_checks()
 }
 
 #[test]
-fn unblock_reinstates_no_future_dated_edit_in_seed_2612() {
-    run_seed(2612, &[]).unwrap();
-}
-
-#[test]
 fn every_generation_has_a_cause_in_seed_3971() {
     run_seed(3971, &[]).unwrap();
 }

@@ -203,6 +203,14 @@ impl SigningChecker {
 
 /// Returns whether the peer `issuer` stores a rejection of the edit `change_id`.
 fn is_rejected(simulation: &Simulation, issuer: &PeerId, change_id: EditId) -> bool {
+    find_rejecting_moderator(simulation, issuer, change_id).is_some()
+}
+
+fn find_rejecting_moderator(
+    simulation: &Simulation,
+    issuer: &PeerId,
+    change_id: EditId,
+) -> Option<PeerId> {
     let key = [&[DECISION_PREFIX], &change_id.0[..]].concat();
     (simulation.find_index(issuer).into_iter())
         .filter_map(|index| {
@@ -212,7 +220,8 @@ fn is_rejected(simulation: &Simulation, issuer: &PeerId, change_id: EditId) -> b
                 .ok()?
         })
         .filter_map(|value| decode::<Signed<ReviewDecision>>(&value).ok())
-        .any(|signed| signed.payload.accepted_as.is_none())
+        .find(|signed| signed.payload.accepted_as.is_none())
+        .map(|signed| signed.payload.moderator)
 }
 
 /// Requires that the revocation `id` covers only rejected edits.
@@ -226,11 +235,16 @@ fn check_revoked_endorsement(
     let is_covered = |part: &Part| disk.oracle.is_covered_by(part, id) == Some(true);
     for copy in disk.copies.values().flatten() {
         let (header, endorsement) = &copy.headers[0];
+        let is_issuer_responsible = || {
+            find_rejecting_moderator(simulation, &revocation.issuer, copy.edit.get_change_id())
+                .is_some_and(|moderator| [moderator, ledger.keys[0]].contains(&revocation.issuer))
+        };
         require!(
-            // A header is revoked only if it needs no endorsement, and is no fix.
+            // Only its rejecter or the owner revokes a header, which must need no endorsement and be no fix.
             (!is_covered(header)
                 || copy.edit.header.payload.authority.get_base() != Authority::Guest
-                    && !copy.edit.is_fix())
+                    && !copy.edit.is_fix()
+                    && is_issuer_responsible())
                 && (!endorsement.iter().chain([header]).any(is_covered)
                     || is_rejected(simulation, &revocation.issuer, copy.edit.get_change_id())),
             RevocationMatchesCommand,

@@ -78,8 +78,11 @@ fn moderators_own_proposals_beyond_its_share_reach_review() {
     }
 }
 
-/// Moderator 1 rejects an edit that was in flight during a block, which the owner then undoes.
-pub(super) fn undo_block_after_rejection(is_moderator_online: bool) -> (Simulation, VerifiedEdit) {
+/// `moderator` rejects an edit that was in flight during a block, which the owner undoes after `prepare_undo`.
+pub(super) fn undo_block_after_rejection(
+    moderator: usize,
+    prepare_undo: impl FnOnce(&mut Simulation),
+) -> (Simulation, VerifiedEdit) {
     let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 3, 0).with_catalog(1));
     isolate_peer(&mut simulation, 0);
     let edit = set_title(&mut simulation, AUTHOR, "Rejected");
@@ -87,12 +90,10 @@ pub(super) fn undo_block_after_rejection(is_moderator_online: bool) -> (Simulati
     simulation.run_for(seconds(10));
     heal_partition(&mut simulation);
     wait_until_queued(&mut simulation, seconds(600), &[0, 1], &[&edit]);
-    (simulation.call(1, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
+    (simulation.call(moderator, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
     simulation.run_for(seconds(10));
-    if !is_moderator_online {
-        simulation.stop(1);
-    }
     let roles = simulation.get_peer(0).get_roles().clone();
+    prepare_undo(&mut simulation);
     for status in roles.list_revocations() {
         undo_rollback(&mut simulation, &status.id);
     }
@@ -102,11 +103,20 @@ pub(super) fn undo_block_after_rejection(is_moderator_online: bool) -> (Simulati
 
 #[test]
 fn rejection_outlasts_the_undo_of_a_block() {
-    let (mut simulation, edit) = undo_block_after_rejection(true);
-    assert_eq!(get_title(&simulation, 1, 0), "Video 0");
-    assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
-    (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
-    simulation.run_for(seconds(30));
-    assert_eq!(get_title(&simulation, 1, 0), "Rejected");
-    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    for (moderator, is_removed) in [(0, false), (1, false), (1, true)] {
+        let (mut simulation, edit) = undo_block_after_rejection(moderator, |simulation| {
+            if is_removed {
+                let key = simulation.get_peer_id(moderator);
+                (simulation.call(0, |peer| peer.set_role(key, bifrost_record::Role::Member)))
+                    .unwrap();
+                simulation.run_for(seconds(10));
+            }
+        });
+        assert_eq!(get_title(&simulation, 1, 0), "Video 0");
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
+        (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+        simulation.run_for(seconds(30));
+        assert_eq!(get_title(&simulation, 1, 0), "Rejected");
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    }
 }
