@@ -214,3 +214,9 @@ fn checker_accepts_a_restoration_for_a_revocation_that_ends_between_two_checks()
 fn every_generation_has_a_cause_in_seed_3971() {
     run_seed(3971, &[]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: SignsOnlyOwnChanges")]
+fn edit_is_not_endorsed_again_after_a_crafted_revocation_in_seed_3005280() {
+    run_seed(3_005_280, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}

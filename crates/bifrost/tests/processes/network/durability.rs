@@ -34,8 +34,6 @@ async fn third_custodian_alone_brings_an_edit_to_everyone() -> Result<()> {
     for peer in others {
         cluster.start_peer(peer).await?;
     }
-    // They would otherwise wait for the holders.
-    cluster.run_subcommand(0, "assume-current", &[]).await?;
     cluster.wait_for_convergence(TIMEOUT).await?;
     assert!(
         cluster
