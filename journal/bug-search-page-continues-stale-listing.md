@@ -1,11 +1,12 @@
-# A search page out of order continued an earlier reader's listing
+# A search page continued an earlier reader's listing
 
-**Found by.** A model that tested the fixes of the clients.
+**Found by.** Two models that tested the fixes of the clients.
 
-**Symptom.** 10 of 70 matches were missing, and 10 repeated.
+**Symptom.** After a reload, or with pages out of order, 10 to 20 of 70 matches were missing.
 
-**Cause.** The fix for concurrent readers kept every page for an hour.
+**Cause.** A fix for concurrent readers kept one listing for each offset, for an hour.
 
-**Fix.** A page replaces the listing that it continues, and one without a predecessor continues the newest.
+**Fix.** Replacing the listing that a page continues still left abandoned ones. Both changes were undone, because they affected a single
+reader.
 
-**Test.** `page_out_of_order_does_not_continue_an_earlier_listing`.
+**Test.** `reloaded_page_does_not_continue_an_abandoned_listing`.

@@ -250,13 +250,13 @@ impl Header {
             && iter_cells().all(|cell| parse_video_id(&cell).is_err())
             && match has_field(Field::VideoId) {
                 true => has_field(Field::Title) || Field::parse_name(&id_cell).is_some(),
-                // Only the column of video ids has an unknown name.
+                // Only the column of video ids and the ignored ones have unknown names.
                 false => {
-                    record.len() > 2
-                        && iter_cells()
-                            .filter(|cell| Field::parse_name(cell).is_none())
-                            .count()
-                            <= 1
+                    let is_unknown = |name: &str| Field::parse_name(name).is_none();
+                    let unknown_count = iter_cells().filter(|cell| is_unknown(cell)).count();
+                    record.len() >= unknown_count + 2
+                        && unknown_count
+                            <= 1 + self.names.iter().filter(|name| is_unknown(name)).count()
                 }
             };
         is_header.then(|| iter_cells().map(String::from).collect())

@@ -290,6 +290,16 @@ fn bad_or_short_row_fails_no_later_row() {
     }
 }
 
+#[test]
+fn unusable_second_header_is_recognized_beside_ignored_columns() {
+    let text =
+        format!("video_id,title,synopsis,year\nfilm_hash,synopsis,title,year\n{ID},b,a,1999\n");
+    let message = read_all(Format::Csv, text.as_bytes())
+        .unwrap_err()
+        .to_string();
+    assert!(message.contains("line 2: "), "{message}");
+}
+
 const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\](){}\\\\\r\n\taé]{0,6}";
 
 proptest! {

@@ -702,7 +702,11 @@ impl Custody {
             })?;
         // A busy custodian is worth the wait: falling back would hand a burst to strangers.
         let is_busy = best.request_counts[priority] >= MAX_REQUESTS_PER_LINK[priority]
-            || batch.priority == Priority::Bulk && best.deferred_until > context.now;
+            || batch.priority == Priority::Bulk && best.deferred_until > context.now
+            || !context.is_trusted(&best.peer)
+                && (candidates.iter()).any(|candidate| {
+                    excluded_links.contains(&candidate.link) && context.is_trusted(&candidate.peer)
+                });
         (!is_busy).then_some(index)
     }
 

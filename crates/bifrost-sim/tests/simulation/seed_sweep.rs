@@ -220,3 +220,15 @@ fn every_generation_has_a_cause_in_seed_3971() {
 fn edit_is_not_endorsed_again_after_a_crafted_revocation_in_seed_3005280() {
     run_seed(3_005_280, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: OutcomeIsTrue")]
+fn intact_change_reads_as_included_in_seed_3012789() {
+    run_seed(3_012_789, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: OutcomeIsTrue")]
+fn accepted_edit_of_a_removed_description_stops_waiting_in_seed_3012795() {
+    run_seed(3_012_795, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}

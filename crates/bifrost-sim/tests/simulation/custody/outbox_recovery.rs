@@ -120,8 +120,7 @@ fn queued_import_does_not_delay_a_later_edit_after_a_restart() {
 /// Three times the burst that a custodian allows in [`wipe_prolific_author`].
 const EDIT_COUNT: u64 = 1200;
 
-fn wipe_prolific_author(peer_count: usize) -> Simulation {
-    let mut config = SimulationConfig::with_members(6, peer_count);
+fn wipe_prolific_author(mut config: SimulationConfig) -> Simulation {
     config.policy.member_rate = bifrost_record::Rate {
         per_minute: 120,
         burst: 200,
@@ -139,14 +138,16 @@ fn wipe_prolific_author(peer_count: usize) -> Simulation {
 
 #[test]
 fn recovered_edits_use_the_custody_rates_of_all_neighbors() {
-    wipe_prolific_author(8).wait_until(Duration::from_secs(180), "an empty outbox", |simulation| {
-        !simulation.get_peer(AUTHOR).has_queued_edits()
-    });
+    wipe_prolific_author(SimulationConfig::with_members(6, 8)).wait_until(
+        Duration::from_secs(180),
+        "an empty outbox",
+        |simulation| !simulation.get_peer(AUTHOR).has_queued_edits(),
+    );
 }
 
 #[test]
 fn recovered_edits_beyond_the_custody_rate_delay_no_new_edit() {
-    let mut simulation = wipe_prolific_author(4);
+    let mut simulation = wipe_prolific_author(SimulationConfig::with_members(6, 4));
     for number in EDIT_COUNT..EDIT_COUNT + 60 {
         simulation.run_for(Duration::from_secs(4));
         let edit = submit_edit(&mut simulation, AUTHOR, number);
@@ -155,4 +156,17 @@ fn recovered_edits_beyond_the_custody_rate_delay_no_new_edit() {
     simulation.wait_until(Duration::from_secs(300), "an empty outbox", |simulation| {
         !simulation.get_peer(AUTHOR).has_queued_edits()
     });
+}
+
+#[test]
+fn paced_backlog_waits_for_members_instead_of_asking_strangers() {
+    let mut simulation = wipe_prolific_author(SimulationConfig::with_roles(6, 1, 3, 4));
+    simulation.wait_until(Duration::from_secs(600), "an empty outbox", |simulation| {
+        !simulation.get_peer(AUTHOR).has_queued_edits()
+    });
+    for number in 0..EDIT_COUNT {
+        let edit = simulation.get_shown(AUTHOR, make_video(number)).unwrap();
+        let custodians = wait_until_saved(&mut simulation, LONG_TIMEOUT, AUTHOR, &edit);
+        assert!(custodians.iter().all(|index| *index < 4), "{custodians:?}");
+    }
 }
