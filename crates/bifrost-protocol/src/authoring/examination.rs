@@ -892,13 +892,14 @@ fn list_possible_equal_changes(
     }
 }
 
-/// Returns the oldest version since the fork that made the same change of the text as `own`.
+/// Returns the oldest own version since the fork that made the same change of the text as `own`.
 fn find_equal_change(
     own: &OwnEdit,
     fork_rank: Option<Rank>,
     ancestry: &mut Ancestry<'_>,
 ) -> Option<Rank> {
-    let versions = list_possible_equal_changes(own, fork_rank, ancestry);
+    let mut versions = list_possible_equal_changes(own, fork_rank, ancestry);
+    versions.retain(|node| node.author == own.edit.author());
     find_redundant_version(
         own,
         versions.iter().rev().take(MAX_COMPARED_VERSION_COUNT),

@@ -90,3 +90,64 @@ fn owner_that_lost_its_disk_waits_for_members_that_a_stale_guest_does_not_know()
         "an owner that lost its disk trusts a stale guest"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a second restore of one snapshot is undetected")]
+fn second_restore_of_one_snapshot_is_detected() {
+    let mut simulation = start_members();
+    let snapshot = simulation.take_snapshot(3);
+    let [is_first_detected, is_second_detected] = [(); 2].map(|()| {
+        edit_on_active_peers(&simulation, 0..1);
+        simulation.run_for(seconds(120));
+        simulation.restore(3, &snapshot);
+        is_restore_detected(&mut simulation)
+    });
+    assert!(is_first_detected);
+    assert!(
+        is_second_detected,
+        "known issue: a second restore of one snapshot is undetected"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: unwritten stamps keep a peer with a full disk syncing")]
+fn current_peer_becomes_ready_on_a_full_disk() {
+    let mut simulation = start_members();
+    simulation.run_for(seconds(65));
+    simulation.stop(3);
+    simulation.set_disk_full(3, true);
+    simulation.start(3);
+    simulation.run_for(seconds(120));
+    assert!(
+        simulation.is_ready(3),
+        "known issue: unwritten stamps keep a peer with a full disk syncing"
+    );
+}
+
+/// Starts peer 3, and returns whether it takes its disk for replaced.
+fn is_restore_detected(simulation: &mut Simulation) -> bool {
+    simulation.start(3);
+    let mut is_detected = false;
+    for _ in 0..300 {
+        simulation.run_for(seconds(1) / 10);
+        is_detected |= simulation.get_peer(3).get_sync_progress().disk == DiskState::Replaced;
+    }
+    is_detected
+}
+
+#[test]
+#[should_panic(expected = "known issue: a role change hides a restore")]
+fn restore_is_detected_after_a_role_change() {
+    let mut simulation = start_members();
+    let (snapshot, key) = (simulation.take_snapshot(3), simulation.get_peer_id(3));
+    edit_on_active_peers(&simulation, 0..1);
+    simulation.run_for(seconds(120));
+    simulation.restore(3, &snapshot);
+    simulation.run_for(seconds(60));
+    (simulation.call(0, |peer| peer.set_role(key, bifrost_record::Role::Guest))).unwrap();
+    simulation.run_for(seconds(10));
+    assert!(
+        is_restore_detected(&mut simulation),
+        "known issue: a role change hides a restore"
+    );
+}

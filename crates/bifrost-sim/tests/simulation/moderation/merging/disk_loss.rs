@@ -158,3 +158,24 @@ pub(super) fn count_later_conflicts(age_seconds: i64) -> usize {
 fn all_edits_that_lose_after_a_disk_loss_are_listed() {
     assert_eq!(count_later_conflicts(0), 100);
 }
+
+#[test]
+fn conflict_with_another_authors_undone_equal_change_outlasts_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(3);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = set_title(&mut simulation, AUTHOR, "Equal");
+    for title in ["Equal", "Right"] {
+        set_title(&mut simulation, 6, title);
+    }
+    heal_partition(&mut simulation);
+    assert_eq!(
+        get_outcome(&simulation, &edit),
+        Outcome::Conflict,
+        "before the disk loss"
+    );
+    replace_authors_disk(&mut simulation);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [edit.id()]
+    );
+}
