@@ -1,11 +1,15 @@
-# Stamps keep a peer with a full disk `syncing`
+# Stamps kept a peer with a full disk `syncing`
 
 **Found by.** A model that tested the fixes of the network.
 
-**Symptom.** After 6 or 7 restarts, or 60 of a neighbor and a pause, a peer that has missed no edit does not become ready.
+**Symptom.** After 6 to 9 restarts, or 60 of a neighbor and a pause, a peer that had missed no edit did not become ready.
 
-**Cause.** The detection of restored block devices, which is new in this release, writes stamps, and readiness waits for all staged writes.
+**Cause.** Readiness waited for all staged writes. Stamps used up the space that the log had allocated, but an address book or a neighbor's
+transfer report would do the same.
 
-**Fix.** Open; none was tried. The detection stays, because it prevents wrong answers.
+**Fix.** After 1 s, a peer with an intact disk waits only for its winners, absences and roles. Writing no stamps on a full disk would have left
+the other writes. The reads of other tables already wait for their own writes. A peer that has missed a version
+[still stays `syncing`](bug-full-disk-refuses-all-reads-after-restart.md).
 
-**Test.** Expected to fail: `current_peer_becomes_ready_on_a_full_disk`.
+**Test.** `current_peer_becomes_ready_on_a_full_disk`, `current_peer_becomes_ready_after_a_pause_on_a_full_disk` and, for the limit,
+`peer_with_a_full_disk_that_missed_a_role_change_stays_syncing`.

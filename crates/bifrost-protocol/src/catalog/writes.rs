@@ -15,6 +15,8 @@ pub(crate) struct Catalog {
     /// The last value of [`Write::SetArchive`].
     is_archive: bool,
     staged_sequence: WriteSequence,
+    /// The last write of a winner or an absence.
+    winner_sequence: WriteSequence,
     table_sequences: BTreeMap<Table, WriteSequence>,
 }
 
@@ -25,6 +27,7 @@ impl Catalog {
             arrival_logs: Vec::new(),
             is_archive: false,
             staged_sequence: WriteSequence(0),
+            winner_sequence: WriteSequence(0),
             table_sequences: BTreeMap::new(),
         }
     }
@@ -50,9 +53,21 @@ impl Catalog {
         &self.table_sequences
     }
 
+    /// Returns the last write that can change what a video shows: a winner, an absence or a role.
+    pub fn get_version_sequence(&self) -> WriteSequence {
+        [Table::Authority, Table::Revalidation]
+            .iter()
+            .filter_map(|table| self.table_sequences.get(table).copied())
+            .fold(self.winner_sequence, Ord::max)
+    }
+
     pub(super) fn stage_write(&mut self, write: Write) {
         self.log_arrival(&write);
+        let is_winner = matches!(write, Write::Winner { .. } | Write::Absence { .. });
         self.staged_sequence = self.store.write(write);
+        if is_winner {
+            self.winner_sequence = self.staged_sequence;
+        }
     }
 }
 

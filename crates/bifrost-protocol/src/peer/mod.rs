@@ -182,6 +182,7 @@ impl Peer {
     /// store and closes all links.
     pub fn prepare_shutdown(&mut self) {
         self.membership.save_address_book(&mut self.context);
+        self.sync.write_stamps(&mut self.context);
     }
 
     /// Runs `continuation` once all writes staged so far are on disk; never within this call.

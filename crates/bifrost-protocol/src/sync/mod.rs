@@ -88,7 +88,7 @@ pub(crate) struct Synchronizer {
     cold_start: cold_start::ColdStart,
     /// Whether the store had a disk marker at the start, or the peer has been ready on it since.
     has_run_on_store: bool,
-    stamps: store_stamps::OwnStamps,
+    stamps: store_stamps::Stamps,
     greetings: greeting::GreetingState,
     /// When a peer whose disk is not intact first had enough partners.
     extended_sync_started_at: Option<Instant>,
@@ -129,7 +129,8 @@ struct SyncLink {
     load: Load,
     distances: source_distance::LinkDistances,
     members: cold_start::MemberLists,
-    stamps: store_stamps::NeighborStamps,
+    /// Whether the neighbor has sent a stamp on this link.
+    has_stamp: bool,
     absences: absences::AbsenceListing,
     next_request_id: u32,
     has_timed_out: bool,
@@ -254,7 +255,7 @@ impl Synchronizer {
             load: Load::default(),
             distances: source_distance::LinkDistances::default(),
             members: Default::default(),
-            stamps: Default::default(),
+            has_stamp: false,
             absences: Default::default(),
             next_request_id: 0,
             has_timed_out: false,
@@ -286,12 +287,10 @@ impl Synchronizer {
     fn remove_sync_link(&mut self, context: &mut Context, link: LinkId) {
         self.drop_queued_requests(link);
         self.claims.remove_link(link);
-        let Some(mut state) = self.links.remove(&link) else {
+        let Some(state) = self.links.remove(&link) else {
             return;
         };
-        if context.is_trusted(&state.peer) {
-            state.write_stamp(context);
-        }
+        self.write_trusted_stamp(context, &state.peer);
         let was_needed = state.schedule.is_pull_due || self.is_pulling_from(link);
         if was_needed && state.was_ready && context.is_trusted(&state.peer) {
             self.readiness.resume_search(context.now);

@@ -17,6 +17,7 @@ use super::{SyncTimer, Synchronizer, Timer};
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::links::Link;
 use crate::message::sync::DiskState;
+use crate::store::WriteSequence;
 use crate::{Context, Instant, LinkId};
 
 /// The wait after every known address has been tried, for addresses that neighbors supply.
@@ -41,6 +42,8 @@ const MAX_POLL_GAP: Duration = Duration::from_secs(2);
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(5);
 /// How often a syncing peer evaluates the conditions that depend on time and on the overlay.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// After this wait for the disk, which may be full, only the writes of versions delay readiness.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Limit on the recorded partners.
 const MAX_PARTNER_COUNT: usize = 256;
 
@@ -48,8 +51,11 @@ const MAX_PARTNER_COUNT: usize = 256;
 enum Phase {
     #[default]
     Reconciling,
-    /// The fetched winners are being written to disk.
-    Flushing,
+    /// The fetched winners are being written to disk. The last of them has `version_sequence`.
+    Flushing {
+        started_at: Instant,
+        version_sequence: WriteSequence,
+    },
     Ready,
 }
 
@@ -243,7 +249,7 @@ impl Synchronizer {
     /// Leaves the `syncing` state if the rule allows it, and otherwise checks again later.
     pub(super) fn update_readiness(&mut self, context: &mut Context) {
         if self.readiness.phase != Phase::Reconciling {
-            return;
+            return self.check_flush_timeout(context);
         }
         let elapsed =
             context.now - std::mem::replace(&mut self.readiness.evaluated_at, context.now);
@@ -278,13 +284,36 @@ impl Synchronizer {
     }
 
     fn start_flushing(&mut self, context: &mut Context) {
-        self.readiness.phase = Phase::Flushing;
-        let woken_at = self.readiness.woken_at;
+        let phase = Phase::Flushing {
+            started_at: context.now,
+            version_sequence: context.catalog.get_version_sequence(),
+        };
+        self.readiness.phase = phase;
         context.defer_until_durable(move |this: &mut Self, context| {
-            if this.readiness.woken_at == woken_at {
+            if this.readiness.phase == phase {
                 this.enter_ready_state(context);
             }
         });
+        self.check_flush_timeout(context);
+    }
+
+    /// Makes a peer with an intact disk ready if only stamps, addresses and the like are not durable.
+    fn check_flush_timeout(&mut self, context: &mut Context) {
+        let Phase::Flushing {
+            started_at,
+            version_sequence,
+        } = self.readiness.phase
+        else {
+            return;
+        };
+        if context.now - started_at >= FLUSH_TIMEOUT
+            && context.status.disk == DiskState::Intact
+            && version_sequence <= context.durable_sequence
+        {
+            self.enter_ready_state(context);
+        } else {
+            context.advance_timer(Timer::Sync(SyncTimer::Schedule), FLUSH_TIMEOUT);
+        }
     }
 
     fn enter_ready_state(&mut self, context: &mut Context) {

@@ -38,7 +38,8 @@ pub(super) struct OutstandingRequest {
 }
 
 impl SyncLink {
-    /// Returns whether a request has timed out, or would have without an extended timeout.
+    /// Returns whether a request has timed out since the last response, or would have without an
+    /// extended timeout.
     pub(super) fn has_missed_response(&self, now: Instant) -> bool {
         self.has_timed_out
             || !self.requests.is_empty() && now - self.waiting_since > RESPONSE_TIMEOUT
@@ -92,6 +93,7 @@ impl Synchronizer {
         };
         let byte_count = payload.as_ref().map_or(0, Bytes::len);
         state.load.add_bytes(byte_count);
+        state.has_timed_out &= payload.is_none();
         let timer = Timer::Sync(SyncTimer::Response(link));
         if state.requests.is_empty() {
             context.cancel_timer(timer);

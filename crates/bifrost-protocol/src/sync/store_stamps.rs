@@ -2,56 +2,59 @@
 //!
 //! A ready peer increments a sequence number in its store, and gives its neighbors a *stamp* of each
 //! durable value. They return it on the next link. A stamp above the stored number proves that the
-//! store has gone back. Its tag is a MAC, so no neighbor can forge that proof.
+//! store has gone back. Its tag is a MAC, so no neighbor can forge that proof. The MAC's secret
+//! derives from the peer's key, so every image of its disk can verify every stamp.
+
+use std::collections::BTreeMap;
 
 use bifrost_record::{PeerId, decode, encode};
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::{SyncLink, Synchronizer};
+use super::Synchronizer;
 use crate::message::sync::{DiskState, StoreStamp, SyncMessage};
 use crate::store::Table;
 use crate::{Channel, Context, LinkId};
 
 const SEQUENCE_KEY: &[u8] = b"store_sequence";
 const STAMP_KEY_PREFIX: &[u8] = b"stamp";
+/// What a recovery adds to the highest known number, because absent neighbors may have later stamps.
+const RECOVERY_INCREMENT: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct StoreSequence {
-    /// Replaced after each recovery, which invalidates all earlier stamps.
+    /// The result of [`derive_secret`], unless an earlier build or another key wrote the sequence.
     secret: [u8; 32],
     number: u64,
 }
 
 #[derive(Default)]
-pub(super) struct OwnStamps {
+pub(super) struct Stamps {
     staged: Option<StoreSequence>,
     /// The latest stamp of this process whose number is durable.
     issued: Option<StoreStamp>,
     /// The store's last position when `staged` was written.
     position: Option<u64>,
+    /// The highest number among the valid stamps that neighbors have returned.
+    max_returned_number: u64,
+    /// The stamps of neighbors, by the result of [`make_stamp_key`].
+    unwritten: BTreeMap<Vec<u8>, StoreStamp>,
 }
 
-/// The stamps of the neighbor on one link.
-#[derive(Default)]
-pub(super) struct NeighborStamps {
-    unwritten: Option<StoreStamp>,
-    has_written: bool,
+fn derive_secret(context: &Context) -> [u8; 32] {
+    let material = [&context.identity.get_seed()[..], &context.community.0].concat();
+    blake3::derive_key("bifrost store stamp", &material)
 }
 
-impl StoreSequence {
-    fn make_stamp(&self, sequence: u64) -> StoreStamp {
-        let hash = blake3::keyed_hash(&self.secret, &sequence.to_le_bytes());
-        StoreStamp {
-            sequence,
-            tag: std::array::from_fn(|index| hash.as_bytes()[index]),
-        }
+fn make_stamp(secret: &[u8; 32], sequence: u64) -> StoreStamp {
+    let hash = blake3::keyed_hash(secret, &sequence.to_le_bytes());
+    StoreStamp {
+        sequence,
+        tag: std::array::from_fn(|index| hash.as_bytes()[index]),
     }
 }
 
 /// Members share 4,096 keys, and guests as many others. After a collision, a stamp fails its MAC.
-fn make_stamp_key(context: &Context, peer: &PeerId) -> Vec<u8> {
-    let is_member = context.roles.is_member(peer);
+fn make_stamp_key(peer: &PeerId, is_member: bool) -> Vec<u8> {
     [
         STAMP_KEY_PREFIX,
         &[is_member.into(), peer.0[0], peer.0[1] >> 4],
@@ -66,14 +69,21 @@ fn read_value<T: Serialize + serde::de::DeserializeOwned>(
     decode(&context.reader.get_metadata(Table::Sync, key).ok()??).ok()
 }
 
-impl SyncLink {
-    pub(super) fn write_stamp(&mut self, context: &mut Context) {
-        if context.catalog.is_accepting_writes()
-            && let Some(stamp) = self.stamps.unwritten.take()
-        {
-            let key = make_stamp_key(context, &self.peer);
-            context.write_metadata(Table::Sync, &key, Some(encode(&stamp)));
-            self.stamps.has_written = true;
+impl Stamps {
+    /// Returns the number after the stored one or, if the store may have gone back, one above all
+    /// that this key has issued. The clock, in microseconds, covers those that no neighbor returned.
+    fn get_next_number(&self, context: &Context, secret: &[u8; 32]) -> u64 {
+        match self.staged {
+            Some(staged)
+                if staged.secret == *secret && context.status.disk == DiskState::Intact =>
+            {
+                staged.number + 1
+            }
+            staged => {
+                let stored_number = staged.map_or(0, |staged| staged.number);
+                (stored_number.max(self.max_returned_number) + RECOVERY_INCREMENT)
+                    .max(context.unix_ms * 1000)
+            }
         }
     }
 }
@@ -91,18 +101,13 @@ impl Synchronizer {
         {
             return;
         }
-        let previous = self
-            .stamps
-            .staged
-            .filter(|_| context.status.disk == DiskState::Intact);
-        let sequence = StoreSequence {
-            secret: previous.map_or_else(|| context.rng.random(), |previous| previous.secret),
-            number: previous.map_or(0, |previous| previous.number + 1),
-        };
+        let secret = derive_secret(context);
+        let number = self.stamps.get_next_number(context, &secret);
+        let sequence = StoreSequence { secret, number };
         self.stamps.staged = Some(sequence);
         context.write_metadata(Table::Sync, SEQUENCE_KEY, Some(encode(&sequence)));
         context.defer_until_durable(move |this: &mut Self, context| {
-            let stamp = sequence.make_stamp(sequence.number);
+            let stamp = make_stamp(&secret, number);
             this.stamps.issued = Some(stamp);
             for link in context.list_link_ids() {
                 context.send(link, Channel::Control, SyncMessage::Stamp(stamp));
@@ -110,10 +115,13 @@ impl Synchronizer {
         });
     }
 
-    /// Exchanges stamps with `peer` on the new `link`.
+    /// Exchanges stamps with `peer` on the new `link`. Its role may have changed since its last stamp.
     pub(super) fn send_stamps(&mut self, context: &mut Context, link: LinkId, peer: PeerId) {
-        if let Some(stamp) = read_value(context, &make_stamp_key(context, &peer)) {
-            context.send(link, Channel::Control, SyncMessage::StoredStamp(stamp));
+        for key in [false, true].map(|is_member| make_stamp_key(&peer, is_member)) {
+            let unwritten = self.stamps.unwritten.get(&key).copied();
+            if let Some(stamp) = unwritten.or_else(|| read_value(context, &key)) {
+                context.send(link, Channel::Control, SyncMessage::StoredStamp(stamp));
+            }
         }
         if let Some(stamp) = self.stamps.issued {
             context.send(link, Channel::Control, SyncMessage::Stamp(stamp));
@@ -123,28 +131,54 @@ impl Synchronizer {
     /// Only a trusted neighbor's first stamp is written at once, so that no neighbor sets the write rate.
     pub(super) fn handle_stamp(&mut self, context: &mut Context, link: LinkId, stamp: StoreStamp) {
         if let Some(state) = self.links.get_mut(&link) {
-            state.stamps.unwritten = Some(stamp);
-            if !state.stamps.has_written && context.is_trusted(&state.peer) {
-                state.write_stamp(context);
+            let (peer, is_first) = (state.peer, !std::mem::replace(&mut state.has_stamp, true));
+            let key = make_stamp_key(&peer, context.roles.is_member(&peer));
+            self.stamps.unwritten.insert(key, stamp);
+            if is_first {
+                self.write_trusted_stamp(context, &peer);
             }
+        }
+    }
+
+    /// Writes the unwritten stamp of `peer`, if that is trusted.
+    pub(super) fn write_trusted_stamp(&mut self, context: &mut Context, peer: &PeerId) {
+        let key = make_stamp_key(peer, context.roles.is_member(peer));
+        if context.is_trusted(peer)
+            && context.catalog.is_accepting_writes()
+            && let Some(stamp) = self.stamps.unwritten.remove(&key)
+        {
+            context.write_metadata(Table::Sync, &key, Some(encode(&stamp)));
+        }
+    }
+
+    /// Writes the unwritten stamps of all present and former neighbors.
+    pub(crate) fn write_stamps(&mut self, context: &mut Context) {
+        while context.catalog.is_accepting_writes()
+            && let Some((key, stamp)) = self.stamps.unwritten.pop_first()
+        {
+            context.write_metadata(Table::Sync, &key, Some(encode(&stamp)));
         }
     }
 
     /// Runs periodically while the peer is ready.
     pub(super) fn refresh_stamps(&mut self, context: &mut Context) {
-        self.links
-            .values_mut()
-            .for_each(|state| state.write_stamp(context));
+        self.write_stamps(context);
         self.issue_stamp(context);
     }
 
     pub(super) fn check_stored_stamp(&mut self, context: &mut Context, stamp: StoreStamp) {
-        let is_ahead = |own: StoreSequence| {
-            stamp.sequence > own.number && own.make_stamp(stamp.sequence) == stamp
-        };
-        if !context.has_been_ready()
-            && context.status.disk == DiskState::Intact
-            && self.stamps.staged.is_some_and(is_ahead)
+        let stamps = &mut self.stamps;
+        let stored_secret = stamps.staged.map(|staged| staged.secret);
+        let mut secrets = stored_secret.into_iter().chain([derive_secret(context)]);
+        if context.has_been_ready()
+            || context.config.sync.disk_marker.is_none()
+            || !secrets.any(|secret| make_stamp(&secret, stamp.sequence) == stamp)
+        {
+            return;
+        }
+        stamps.max_returned_number = stamps.max_returned_number.max(stamp.sequence);
+        if context.status.disk != DiskState::Replaced
+            && (stamps.staged).is_none_or(|staged| stamp.sequence > staged.number)
         {
             tracing::warn!(
                 "a neighbor has seen a later state of this store, so it counts as restored"

@@ -95,3 +95,14 @@ fn unreadable_winner_is_fetched_from_a_neighbor() {
     member.run_until_idle();
     assert_eq!(member.context.reader.get_winner(key).unwrap(), Some(edit));
 }
+
+#[test]
+fn response_ends_the_effect_of_an_earlier_timeout() {
+    let (mut member, mut owner) = (start_peer(MEMBER, OWNER), start_peer(OWNER, MEMBER));
+    run_for_minute(&mut member, Some(&mut owner));
+    for is_answered in [false, true] {
+        run_for_minute(&mut member, is_answered.then_some(&mut owner));
+        let link = member.component.links.values().next().unwrap();
+        assert_eq!(link.has_missed_response(member.context.now), !is_answered);
+    }
+}

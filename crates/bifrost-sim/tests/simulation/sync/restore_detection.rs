@@ -92,7 +92,6 @@ fn owner_that_lost_its_disk_waits_for_members_that_a_stale_guest_does_not_know()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second restore of one snapshot is undetected")]
 fn second_restore_of_one_snapshot_is_detected() {
     let mut simulation = start_members();
     let snapshot = simulation.take_snapshot(3);
@@ -105,12 +104,11 @@ fn second_restore_of_one_snapshot_is_detected() {
     assert!(is_first_detected);
     assert!(
         is_second_detected,
-        "known issue: a second restore of one snapshot is undetected"
+        "a second restore of one snapshot is undetected"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: unwritten stamps keep a peer with a full disk syncing")]
 fn current_peer_becomes_ready_on_a_full_disk() {
     let mut simulation = start_members();
     simulation.run_for(seconds(65));
@@ -120,7 +118,7 @@ fn current_peer_becomes_ready_on_a_full_disk() {
     simulation.run_for(seconds(120));
     assert!(
         simulation.is_ready(3),
-        "known issue: unwritten stamps keep a peer with a full disk syncing"
+        "unwritten stamps keep a peer with a full disk syncing"
     );
 }
 
@@ -136,7 +134,6 @@ fn is_restore_detected(simulation: &mut Simulation) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a role change hides a restore")]
 fn restore_is_detected_after_a_role_change() {
     let mut simulation = start_members();
     let (snapshot, key) = (simulation.take_snapshot(3), simulation.get_peer_id(3));
@@ -148,6 +145,94 @@ fn restore_is_detected_after_a_role_change() {
     simulation.run_for(seconds(10));
     assert!(
         is_restore_detected(&mut simulation),
-        "known issue: a role change hides a restore"
+        "a role change hides a restore"
     );
+}
+
+#[test]
+fn restore_of_a_snapshot_from_before_a_disk_loss_is_detected() {
+    let mut simulation = start_members();
+    let snapshot = simulation.take_snapshot(3);
+    simulation.wipe(3);
+    assert!(is_restore_detected(&mut simulation));
+    simulation.restore(3, &snapshot);
+    assert!(is_restore_detected(&mut simulation));
+}
+
+#[test]
+fn restore_of_a_snapshot_from_before_the_first_start_is_detected() {
+    let mut config = SimulationConfig::with_members(2, 5).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let snapshot = Simulation::new(config.clone()).take_snapshot(3);
+    let mut simulation = start_community(config);
+    simulation.restore(3, &snapshot);
+    assert!(is_restore_detected(&mut simulation));
+}
+
+#[test]
+fn stamp_from_before_a_recovery_is_not_taken_for_a_restore() {
+    for clock_offset_ms in [0, -86_400_000] {
+        let mut simulation = start_members();
+        // Peer 4 alone has the last stamp.
+        simulation.partition(&[vec![0, 1, 2], vec![3, 4]]);
+        write_winners(&simulation, 3, &sign_successors(&simulation, 0, 3, 0..1));
+        simulation.run_for(seconds(65));
+        simulation.stop(4);
+        simulation.wipe(3);
+        simulation.heal();
+        simulation.set_clock_offset(3, clock_offset_ms);
+        simulation.start(3);
+        simulation.run_for(seconds(60));
+        assert!(simulation.is_ready(3));
+        simulation.stop(3);
+        simulation.start(4);
+        assert!(!is_restore_detected(&mut simulation));
+    }
+}
+
+#[test]
+fn restore_of_a_guest_is_detected_after_a_short_session() {
+    let mut config = SimulationConfig::with_roles(1, 1, 2, 1).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    simulation.run_for(seconds(65));
+    simulation.stop(3);
+    let snapshot = simulation.take_snapshot(3);
+    simulation.start(3);
+    assert_current_when_ready(&mut simulation, 3, seconds(30), &[]);
+    simulation.run_for(seconds(1) / 2);
+    simulation.stop(3);
+    simulation.run_for(seconds(65));
+    (0..3).for_each(|index| simulation.kill(index));
+    (0..3).for_each(|index| simulation.start(index));
+    simulation.restore(3, &snapshot);
+    assert!(is_restore_detected(&mut simulation));
+}
+
+#[test]
+fn current_peer_becomes_ready_after_a_pause_on_a_full_disk() {
+    let mut simulation = start_members();
+    simulation.set_disk_full(3, true);
+    simulation.stop(4);
+    simulation.start(4);
+    simulation.run_for(seconds(65));
+    simulation.pause(3);
+    simulation.run_for(seconds(60));
+    simulation.resume(3);
+    simulation.run_for(seconds(60));
+    assert!(simulation.is_ready(3));
+}
+
+#[test]
+fn peer_with_a_full_disk_that_missed_a_role_change_stays_syncing() {
+    let mut simulation = start_members();
+    simulation.stop(3);
+    let key = simulation.get_peer_id(4);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Guest))).unwrap();
+    simulation.set_disk_full(3, true);
+    simulation.start(3);
+    simulation.run_for(seconds(120));
+    assert!(!simulation.is_ready(3));
+    simulation.set_disk_full(3, false);
+    assert_current_when_ready(&mut simulation, 3, seconds(10), &[]);
 }
