@@ -6,7 +6,11 @@
 
 **Cause.** The search for gaps skipped all retained edits, but counted them as present.
 
-**Fix.** It follows a retained edit that is an ancestor of another version. A video with over 4 already examined versions still ends the search
-before its retained edits, which bounds the work; their holders offer such versions to the archive.
+**Fix.** The first fix followed a retained ancestor within the search of new versions, and missed three cases. That search ends after 4 examined
+versions, before the retained edits. A watcher skipped them all, because they have no time of arrival. And a download ended at a retained edit inside a gap.
 
-**Test.** `gap_below_a_retained_parent_is_found`.
+Now one function decides for all three whether an ancestor is missing. It reads the video's headers until it has seen each stored ancestor as a version, which
+normally takes a few. Only an ancestor that is merely retained makes it read them all.
+
+**Test.** `gap_below_a_retained_parent_is_found`, `gap_below_a_retained_parent_is_found_after_examined_versions` and
+`archive_fetches_the_versions_on_both_sides_of_a_retained_edit`.

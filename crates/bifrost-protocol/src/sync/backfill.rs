@@ -62,34 +62,58 @@ fn find_gaps(
     Ok(changes.last().map(|last| (last.position, ids.collect())))
 }
 
-/// Returns the ids of [`find_gaps`] for the video `key`. A retained edit may never have been valid,
-/// so it counts only as an ancestor of another version.
+/// Returns the ids of [`find_gaps`] for the video `key`.
 fn list_missing_parents(
     reader: &dyn StoreReader,
     key: VideoKey,
     since_ms: u64,
     examined_ms: u64,
 ) -> Vec<EditId> {
-    let (mut parent_ids, mut retained_parents, mut version_count) =
-        (BTreeSet::new(), BTreeMap::new(), 0);
+    let (mut parent_ids, mut version_count) = (BTreeSet::new(), 0);
     // An unreadable winner is listed again after its repair.
     let _ = reader.visit_versions(key, &mut |version| {
         version_count += 1;
-        let parent_id =
-            (version.header.payload.parent).filter(|_| version.stored_at_ms >= since_ms);
-        if version.kind == VersionKind::Retained {
-            retained_parents.insert(version.rank.id, parent_id);
-        } else if version_count > MIN_EXAMINED_COUNT && version.stored_at_ms < examined_ms {
+        if version.kind == VersionKind::Retained
+            || version_count > MIN_EXAMINED_COUNT && version.stored_at_ms < examined_ms
+        {
             return ControlFlow::Break(());
-        } else {
-            parent_ids.extend(parent_id);
         }
+        let parent_id = version.header.payload.parent;
+        parent_ids.extend(parent_id.filter(|_| version.stored_at_ms >= since_ms));
         ControlFlow::Continue(())
     });
-    let mut missing_ids = BTreeSet::new();
-    while let Some(id) = parent_ids.pop_first() {
-        parent_ids.extend(retained_parents.remove(&id).flatten());
-        missing_ids.extend((reader.get_edit(&id) == Ok(None)).then_some(id));
+    list_missing_edits(reader, key, parent_ids)
+}
+
+/// Lists those of `ids`, which are edits of the video `key`, that are not stored. An edit that is
+/// only retained is no version whose parent gets examined, so its parent takes its place.
+fn list_missing_edits(
+    reader: &dyn StoreReader,
+    key: VideoKey,
+    ids: BTreeSet<EditId>,
+) -> Vec<EditId> {
+    let is_missing = |id: &EditId| reader.get_edit(id) == Ok(None);
+    let (mut missing_ids, mut stored_ids): (BTreeSet<_>, BTreeSet<_>) =
+        ids.into_iter().partition(is_missing);
+    let (mut version_ids, mut retained_parents) = (BTreeSet::new(), BTreeMap::new());
+    let _ = reader.visit_versions(key, &mut |version| {
+        let id = version.rank.id;
+        if version.kind != VersionKind::Retained {
+            stored_ids.remove(&id);
+            version_ids.insert(id);
+        } else if !version_ids.contains(&id) {
+            retained_parents.insert(id, version.header.payload.parent);
+        }
+        match stored_ids.is_empty() {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    });
+    while let Some(id) = stored_ids.pop_first() {
+        match retained_parents.remove(&id).flatten() {
+            Some(parent_id) if is_missing(&parent_id) => missing_ids.extend([parent_id]),
+            parent_id => stored_ids.extend(parent_id),
+        }
     }
     Vec::from_iter(missing_ids)
 }
@@ -218,15 +242,18 @@ impl Synchronizer {
                 context.metrics.add("archived_versions", "backfilled", 1);
                 context.record_missed_edit(&edit);
             }
-            match edit.parent() {
-                Some(parent) => this.fetch_ancestor(
-                    context,
-                    parent,
-                    this.list_backfill_sources(context),
-                    max_count - 1,
-                ),
-                None => this.finish_gap(context),
-            }
+            let (reader, key) = (context.reader.clone(), edit.key());
+            let parent_ids = BTreeSet::from_iter(edit.parent());
+            context.spawn_job(
+                move || list_missing_edits(&*reader, key, parent_ids).pop(),
+                move |this: &mut Self, context, missing_id| match missing_id {
+                    Some(id) => {
+                        let sources = this.list_backfill_sources(context);
+                        this.fetch_ancestor(context, id, sources, max_count - 1)
+                    }
+                    None => this.finish_gap(context),
+                },
+            );
         });
     }
 
@@ -270,7 +297,6 @@ mod tests {
     use crate::store::Write;
 
     #[test]
-    #[should_panic(expected = "known issue: a gap below an old retained parent stays")]
     fn gap_below_a_retained_parent_is_found_after_examined_versions() {
         let mut fixture = Fixture::new(OWNER, ());
         let mut missing = fixture.sign_edit(OWNER, None, "Missing");
@@ -293,10 +319,20 @@ mod tests {
             )
         };
         assert_eq!(list_ids(0), [missing.id()]);
-        assert!(
-            list_ids(u64::MAX) == [missing.id()],
-            "known issue: a gap below an old retained parent stays"
-        );
+        assert_eq!(list_ids(u64::MAX), [missing.id()]);
+    }
+
+    #[test]
+    fn retained_copy_of_a_version_leads_to_no_gap() {
+        let mut fixture = Fixture::new(OWNER, ());
+        let missing = fixture.sign_edit(OWNER, None, "Before the first watch");
+        let edit = fixture.add_winner(OWNER, Some(&missing), "Own edit");
+        fixture.context.write(Write::Retain { edit: edit.clone() });
+        fixture.context.unix_ms += 1;
+        fixture.add_winner(OWNER, Some(&edit), "Winner");
+        let (reader, since_ms) = (&*fixture.context.reader, fixture.context.unix_ms);
+        let ids = list_missing_parents(reader, VIDEO.compute_key(), since_ms, 0);
+        assert_eq!(ids, []);
     }
 
     #[test]
@@ -306,7 +342,11 @@ mod tests {
         let edit = fixture.sign_edit(OWNER, Some(&missing), "Retained");
         fixture.add_winner(OWNER, Some(&edit), "Winner");
         fixture.context.write(Write::Retain { edit });
-        let ids = list_missing_parents(&*fixture.context.reader, VIDEO.compute_key(), 0, 0);
-        assert_eq!(ids, [missing.id()]);
+        // An archive, and a watcher.
+        for since_ms in [0, fixture.context.unix_ms] {
+            let reader = &*fixture.context.reader;
+            let ids = list_missing_parents(reader, VIDEO.compute_key(), since_ms, 0);
+            assert_eq!(ids, [missing.id()], "since_ms {since_ms}");
+        }
     }
 }

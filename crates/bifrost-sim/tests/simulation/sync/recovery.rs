@@ -279,6 +279,21 @@ fn archive_fetches_gaps_behind_any_number_of_newer_versions() {
 }
 
 #[test]
+fn archive_fetches_the_versions_on_both_sides_of_a_retained_edit() {
+    let mut simulation = start_with_disk_markers(5);
+    simulation.stop(0);
+    let edits = Vec::from_iter((0..5).flat_map(|_| edit_on_active_peers(&simulation, 0..1)));
+    let mut store = simulation.get_store(0).clone();
+    let edit = edits[2].clone();
+    let sequence = store.write(Write::Retain { edit });
+    store.commit(sequence);
+    simulation.start(0);
+    simulation.wait_until(seconds(90), "the missed versions", |simulation| {
+        (edits.iter()).all(|edit| simulation.get_store(0).has_durable_edit(edit))
+    });
+}
+
+#[test]
 fn unchanged_video_is_current_after_a_restart_on_a_full_disk() {
     // The larger count exceeds the budget of staged writes.
     for changed_count in [1, 6000] {
