@@ -14,7 +14,6 @@ const ABSENT_MEMBER: usize = 3;
 fn is_next_version_higher(author: usize, is_restored: bool) -> bool {
     let mut config = SimulationConfig::with_members(1, 6).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
-    // No neighbor can reveal the restore of an image from before the first start.
     let snapshot = Simulation::new(config.clone()).take_snapshot(WIPED_MEMBER);
     let mut simulation = start_community(config);
     simulation.stop(ABSENT_MEMBER);
@@ -84,10 +83,9 @@ fn wiped_peer_takes_a_generation_that_only_guests_have() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an undetected restore loses the generation of an absence")]
 fn description_after_an_undetected_restore_has_a_higher_version_than_the_removed_one() {
     assert!(
         is_next_version_higher(WIPED_MEMBER, true),
-        "known issue: an undetected restore loses the generation of an absence"
+        "an undetected restore loses the generation of an absence"
     );
 }
