@@ -90,8 +90,14 @@ fn two_wiped_members_of_four_recover_once_all_members_are_online() {
 
 #[test]
 fn new_key_needs_one_ready_partner_even_after_an_interrupted_first_start() {
-    let mut simulation = start_with_disk_markers(6);
-    (0..6).for_each(|index| simulation.stop(index));
+    let mut config = SimulationConfig::with_members(1, 6).with_catalog(20);
+    config.peer_config.sync.disk_marker = Some(10);
+    let mut simulation = Simulation::new(config);
+    // A key that has been ready is not new, and its neighbors would reveal that.
+    simulation.stop(5);
+    simulation.wait_until_ready();
+    simulation.run_for(seconds(10));
+    (0..5).for_each(|index| simulation.stop(index));
     simulation.configure(5, |config, _| config.sync.is_new_identity = true);
     for index in [0, 5] {
         simulation.wipe(index);

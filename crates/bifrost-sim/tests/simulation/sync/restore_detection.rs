@@ -161,11 +161,9 @@ fn restore_of_a_snapshot_from_before_a_disk_loss_is_detected() {
 
 #[test]
 fn restore_of_a_snapshot_from_before_the_first_start_is_detected() {
-    let mut config = SimulationConfig::with_members(2, 5).with_catalog(1);
-    config.peer_config.sync.disk_marker = Some(1);
-    let snapshot = Simulation::new(config.clone()).take_snapshot(3);
-    let mut simulation = start_community(config);
-    simulation.restore(3, &snapshot);
+    let mut simulation = start_members();
+    simulation.wipe(3);
+    simulation.configure(3, |config, _| config.sync.is_new_identity = true);
     assert!(is_restore_detected(&mut simulation));
 }
 
