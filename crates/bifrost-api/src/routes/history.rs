@@ -66,7 +66,7 @@ struct RevertBody {
     options: EditOptions,
 }
 
-async fn fetch_page(
+pub(super) async fn fetch_page(
     state: &ApiState,
     query: HistoryQuery,
     scope: HistoryScope,

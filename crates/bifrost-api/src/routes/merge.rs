@@ -7,12 +7,15 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::authoring::{ConflictCause, Outcome, Resolution};
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::{BLANK_TITLE_MESSAGE, SubmitError, deduplicate_tags, is_blank};
+use bifrost_protocol::sync::{HistoryQuery, HistoryScope};
 use bifrost_record::{
-    Body, EditId, Field, MAX_TAG_COUNT, Merge, VerifiedEdit, VideoId, merge_bodies,
+    Body, EditId, Field, MAX_COMPARED_VERSION_COUNT, MAX_TAG_COUNT, Merge, VerifiedEdit, VideoId,
+    merge_bodies,
 };
 use serde::{Deserialize, Serialize};
 
 use super::edits::{fetch_edit, find_edit};
+use super::history::fetch_page;
 use super::videos::{EditReply, SaveQuery, save_edit};
 use crate::documents::EditStatusDocument;
 use crate::extract::{JsonBody, Readable};
@@ -97,6 +100,15 @@ impl TextFields {
         }
     }
 
+    fn has_field(&self, field: Field) -> bool {
+        match field {
+            Field::Title => self.title.is_some(),
+            Field::Tags => self.tags.is_some(),
+            Field::Synopsis => self.synopsis.is_some(),
+            Field::Deleted => false,
+        }
+    }
+
     /// Merges `edit` into `winner`, with the words of `edit` where they conflict, and then applies
     /// these fields. Also returns the earlier own conflicts whose changes the result is known to have.
     pub async fn resolve_edit(
@@ -123,7 +135,18 @@ impl TextFields {
         let Resolution {
             merge,
             mut ancestor_ids,
+            mut ambiguous_fields,
         } = compute_resolution(state, edit.clone(), other.clone(), is_local).await?;
+        ambiguous_fields.retain(|field| !self.has_field(*field));
+        if !ambiguous_fields.is_empty() {
+            let names = Vec::from_iter(ambiguous_fields.iter().map(Field::to_string));
+            let detail = format!(
+                "merging edit {} could remove or restore other authors' text beyond the conflict; compare the history, and pass the resolved {}",
+                edit.id(),
+                names.join(" and ")
+            );
+            return Err(CommandError::Conflict(detail).into());
+        }
         // A deletion has no text for the fields that the user leaves out.
         let has_field = self.title.is_some() || self.tags.is_some() || self.synopsis.is_some();
         let body = if !(merge.body.deleted && has_field) {
@@ -142,7 +165,11 @@ impl TextFields {
 }
 
 impl From<Merge> for MergeDocument {
-    fn from(Merge { body, conflicts }: Merge) -> Self {
+    fn from(
+        Merge {
+            body, conflicts, ..
+        }: Merge,
+    ) -> Self {
         Self {
             title: body.title,
             tags: body.tags,
@@ -165,9 +192,20 @@ async fn compute_resolution(
     is_local: bool,
 ) -> ApiResult<Resolution> {
     let base = fetch_base(state, &edit, is_local).await?;
+    let query = HistoryQuery {
+        key: edit.key(),
+        before: None,
+        limit: MAX_COMPARED_VERSION_COUNT,
+    };
+    // This peer can lack the successors of the edit, which lost with it.
+    let scope = match is_local {
+        true => HistoryScope::Local,
+        false => HistoryScope::All(Vec::new()),
+    };
+    let versions = fetch_page(state, query, scope).await?.versions;
     let outcomes = state.call(|peer| peer.get_outcome_reader()).await?;
     state
-        .read_blocking(move |_| outcomes.compute_resolution(&edit, &base, &other))
+        .read_blocking(move |_| outcomes.compute_resolution(&edit, &base, &other, &versions))
         .await
 }
 

@@ -634,8 +634,8 @@ impl Examiner<'_> {
         })
     }
 
-    /// Returns whether `own` only restores the text of the fork, over lost changes that the winner's
-    /// branch does not share. Whatever the winner has at that position is then another author's change.
+    /// Returns whether `own` only undoes lost changes that the winner's branch does not share.
+    /// Whatever the winner has at that position is then another author's change.
     fn undoes_only_lost_text(
         &self,
         own: &OwnEdit,
@@ -660,18 +660,36 @@ impl Examiner<'_> {
                 .map(|body| extract_field(body, field));
             if is_change_redundant(&base, &own, &winner) {
                 return true;
-            } else if own != fork || is_change_shared(&fork, &base, &winner) {
+            }
+            let is_undo = own == fork
+                || remove_undone_changes(&fork, &base, &own) == own
+                    && is_change_included(&base, &own, &winner);
+            if !is_undo || is_change_shared(&own, &base, &winner) {
                 return false;
             }
+            // Applies the lost changes that `own` has kept.
+            let add_kept_changes = |body: &Body| {
+                Some(merge_bodies(&fork, &own, body))
+                    .filter(|merge| merge.conflicts.is_empty())
+                    .map(|merge| merge.body)
+            };
             let read_field = |id: EditId| Some(extract_field(&ancestry.read_body(&id)?, field));
             let shares_earlier_change = (lost_nodes.iter().take(MAX_LOST_ANCESTOR_COUNT).skip(1))
                 .filter_map(|node| read_field(node.rank.id))
-                .map(|lost| remove_undone_changes(&fork, &lost, &base))
-                .any(|lost| lost != fork && is_change_shared(&fork, &lost, &winner));
+                .map(|lost| add_kept_changes(&remove_undone_changes(&fork, &lost, &base)))
+                .any(|lost| {
+                    lost.is_none_or(|lost| lost != own && is_change_shared(&own, &lost, &winner))
+                });
             !shares_earlier_change
                 && repetitions.iter().all(|node| {
-                    (read_field(node.rank.id).zip(node.parent.and_then(read_field)))
-                        .is_some_and(|(after, before)| after == before)
+                    (read_field(node.rank.id).zip(node.parent.and_then(read_field))).is_some_and(
+                        |(after, before)| {
+                            after == before
+                                || add_kept_changes(&before).is_some_and(|expected| {
+                                    is_change_redundant(&before, &after, &expected)
+                                })
+                        },
+                    )
                 })
         };
         own.is_text_change()

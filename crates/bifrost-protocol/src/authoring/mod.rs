@@ -8,6 +8,7 @@ mod ancestry;
 mod entry_recovery;
 mod examination;
 mod execution;
+mod losing_branch;
 mod notification;
 mod outcome;
 mod own_edit;

@@ -44,6 +44,8 @@ pub(super) struct RemainingChange {
     pub body: Body,
     /// The last text of each branch of successors.
     pub tips: Vec<Body>,
+    /// The valid successors, each after its parent.
+    pub successors: Vec<VerifiedEdit>,
 }
 
 /// Takes the edits that lost in ascending rank, and collects a [`Plan`].
@@ -53,6 +55,8 @@ pub(super) struct Rebase<'a> {
     winner: &'a VerifiedEdit,
     /// Those whose own headers are valid or revoked, in ascending rank.
     recent_versions: OnceCell<Vec<VerifiedEdit>>,
+    /// Further candidates for `recent_versions`.
+    fetched_versions: &'a [VerifiedEdit],
     plan: Option<Plan>,
     /// The last edit of the chain of own edits that `plan` started.
     chain_end: Option<EditId>,
@@ -72,10 +76,18 @@ impl<'a> Rebase<'a> {
             roles,
             winner,
             recent_versions: OnceCell::new(),
+            fetched_versions: &[],
             plan: None,
             chain_end: None,
             is_postponed: false,
             merge_writes: Vec::new(),
+        }
+    }
+
+    pub fn with_fetched_versions(self, fetched_versions: &'a [VerifiedEdit]) -> Self {
+        Self {
+            fetched_versions,
+            ..self
         }
     }
 
@@ -190,7 +202,7 @@ impl<'a> Rebase<'a> {
     }
 
     /// Returns the change of `own` without the parts that successors undid, and those successors.
-    fn compute_remaining_change(
+    pub fn compute_remaining_change(
         &self,
         own: &OwnEdit,
         base: &Body,
@@ -225,9 +237,11 @@ impl<'a> Rebase<'a> {
             let is_revoked = check_own_headers(self.roles, version) == Validity::Revoked;
             let body = match (inherited, is_revoked) {
                 (None, false) => version.body.clone(),
-                (None, true) => match self.reader.get_edit(&parent_id) {
-                    Ok(Some(parent)) => parent.body.clone(),
-                    _ => continue,
+                (None, true) => match (self.reader.get_edit(&parent_id).ok().flatten().as_ref())
+                    .or_else(|| versions.iter().find(|other| other.id() == parent_id))
+                {
+                    Some(parent) => parent.body.clone(),
+                    None => continue,
                 },
                 (Some((_, body)), true) => body.clone(),
                 (Some((parent, body)), false) => {
@@ -261,11 +275,17 @@ impl<'a> Rebase<'a> {
         let body = tips.iter().fold(edit.body.clone(), |body, tip| {
             remove_undone_changes(base, &body, tip)
         });
+        let all_successors =
+            Vec::from_iter(successors.iter().map(|(version, _)| (*version).clone()));
         successors.retain(|(_, other)| {
             body != edit.body && remove_undone_changes(base, &edit.body, other) != edit.body
         });
         (
-            RemainingChange { body, tips },
+            RemainingChange {
+                body,
+                tips,
+                successors: all_successors,
+            },
             Vec::from_iter(successors.iter().map(|(version, _)| version.id())),
         )
     }
@@ -302,11 +322,13 @@ impl<'a> Rebase<'a> {
         self.recent_versions.get_or_init(|| {
             let versions = (self.reader).list_versions(self.winner.key(), RECENT_VERSION_COUNT);
             let mut versions = versions.unwrap_or_default();
+            versions.extend_from_slice(self.fetched_versions);
             versions.retain(|version| {
                 let validity = check_own_headers(self.roles, version);
                 validity.is_valid_if_stored() || validity == Validity::Revoked
             });
             versions.sort_by_key(|version| *version.rank());
+            versions.dedup_by_key(|version| version.id());
             versions
         })
     }

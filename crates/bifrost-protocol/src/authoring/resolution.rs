@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
-    Body, EditId, Merge, VerifiedEdit, is_change_included, merge_bodies, remove_undone_changes,
+    Body, EditId, Field, Merge, VerifiedEdit, is_change_included, merge_bodies,
+    remove_undone_changes,
 };
 
 use super::OutcomeReader;
@@ -17,87 +18,110 @@ pub struct Resolution {
     pub merge: Merge,
     /// The earlier conflicts whose changes `merge` also has.
     pub ancestor_ids: Vec<EditId>,
+    /// The fields in which `merge` may remove or restore text beyond the conflict. Only the user can
+    /// decide their value.
+    pub ambiguous_fields: Vec<Field>,
 }
 
 impl Resolution {
-    fn apply_change(&mut self, base: &Body, own: &Body) {
-        let Merge {
-            body,
-            mut conflicts,
-        } = merge_bodies(base, own, &self.merge.body);
-        conflicts.retain(|field| !self.merge.conflicts.contains(field));
-        self.merge.conflicts.extend(conflicts);
-        self.merge.body = body;
+    pub(super) fn apply_change(&mut self, base: &Body, own: &Body) {
+        let merge = merge_bodies(base, own, &self.merge.body);
+        self.merge.body = merge.body;
+        for field in merge.conflicts {
+            self.add_conflict(field);
+        }
+        for field in merge.invalid_fields {
+            self.add_ambiguous_field(field);
+        }
+    }
+
+    pub(super) fn add_ambiguous_field(&mut self, field: Field) {
+        self.add_conflict(field);
+        if !self.ambiguous_fields.contains(&field) {
+            self.ambiguous_fields.push(field);
+        }
+    }
+
+    fn add_conflict(&mut self, field: Field) {
+        if !self.merge.conflicts.contains(&field) {
+            self.merge.conflicts.push(field);
+        }
     }
 }
 
 impl OutcomeReader {
     /// Applies the change from `base` to the own `edit` on top of `current`, with the author's words
     /// wherever they overlap. The earlier conflicts whose words `edit` changed are applied first, and
-    /// later own corrections of these changes keep their effect.
+    /// later corrections of these changes keep their effect. `versions` add to the stored history.
     pub fn compute_resolution(
         &self,
         edit: &VerifiedEdit,
         base: &Body,
         current: &Body,
+        versions: &[VerifiedEdit],
     ) -> Result<Resolution, StoreError> {
-        let entries = Entry::list_all(&*self.reader, edit.key())?;
+        let (reader, roles) = (&*self.reader, &*self.roles);
+        let entries = Entry::list_all(reader, edit.key())?;
         let mut resolution = Resolution {
             merge: Merge {
                 body: current.clone(),
                 conflicts: Vec::new(),
+                invalid_fields: Vec::new(),
             },
             ancestor_ids: Vec::new(),
+            ambiguous_fields: Vec::new(),
         };
-        let mut related_ids = self.list_lineage(edit, &entries);
-        let mut corrected_bodies =
-            self.list_corrected_conflicts(edit, base, &entries, &related_ids)?;
-        let mut has_applied_change = false;
+        let lineage_ids = self.list_lineage(edit, &entries);
+        let corrected_bodies = self.list_corrected_conflicts(edit, base, &entries, &lineage_ids)?;
+        let entry = entries.iter().find(|entry| entry.rank.id == edit.id());
+        let resolved = OwnEdit::load(reader, roles, edit.clone(), entry.cloned())?;
+        let mut own_edits = Vec::new();
         for entry in entries {
-            if entry.rank.id == edit.id() {
-                resolution.apply_change(base, &edit.body);
-                has_applied_change = true;
-                continue;
-            }
-            let is_ancestor = related_ids.contains(&entry.rank.id);
-            if !is_ancestor && entry.rank < *edit.rank() {
-                continue;
-            }
-            let Some(own) = OwnEdit::load_entry(&*self.reader, &self.roles, entry)? else {
-                continue;
-            };
-            let is_descendant = own
-                .edit
-                .parent()
-                .is_some_and(|id| related_ids.contains(&id))
-                && own
-                    .parent
-                    .as_ref()
-                    .is_some_and(|parent| parent.rank() >= edit.rank());
-            let Some(own_base) = own.get_base().filter(|_| is_ancestor || is_descendant) else {
-                continue;
-            };
-            related_ids.insert(own.edit.id());
-            let is_included = |body| is_change_included(&own_base, &own.edit.body, body);
-            let needed_body = match own.get_state(&self.roles) {
-                State::Conflict(_) if is_ancestor => (corrected_bodies.remove(&own.edit.id()))
-                    .inspect(|_| resolution.ancestor_ids.push(own.edit.id())),
-                State::Revoked | State::Rejected => None,
-                _ => (has_applied_change
-                    && is_included(current)
-                    && !is_included(&resolution.merge.body))
-                .then(|| own.edit.body.clone()),
-            };
-            if let Some(body) = needed_body {
-                resolution.apply_change(&own_base, &body);
-                has_applied_change = true;
+            if entry.rank > *edit.rank() || lineage_ids.contains(&entry.rank.id) {
+                own_edits.extend(OwnEdit::load_entry(reader, roles, entry)?);
             }
         }
-        if !has_applied_change {
-            resolution.apply_change(base, &edit.body);
+        let read_branch = |own: &OwnEdit, base: &Body| {
+            self.read_losing_branch(own, base, &own_edits, &lineage_ids, versions)
+        };
+        let mut branches = Vec::new();
+        for own in own_edits.iter().filter(|own| own.edit.rank() < edit.rank()) {
+            if let Some((body, own_base)) = corrected_bodies.get(&own.edit.id()).zip(own.get_base())
+            {
+                let branch = read_branch(own, &own_base)?;
+                branch.apply_change(Some(body), &mut resolution);
+                resolution.ancestor_ids.push(own.edit.id());
+                branches.push(branch);
+            } else if !branches.is_empty() && !matches!(own.get_state(roles), State::Conflict(_)) {
+                self.keep_own_correction(own, current, &mut resolution);
+            }
+        }
+        let branch = read_branch(&resolved, base)?;
+        branch.apply_change(None, &mut resolution);
+        branches.push(branch);
+        let mut descendant_ids = BTreeSet::from([edit.id()]);
+        for own in &own_edits {
+            if (own.edit.parent()).is_some_and(|id| descendant_ids.contains(&id)) {
+                descendant_ids.insert(own.edit.id());
+                self.keep_own_correction(own, current, &mut resolution);
+            }
+        }
+        for branch in branches {
+            branch.keep_successors(current, &mut resolution);
         }
         resolution.merge.body.summary.clone_from(&edit.body.summary);
         Ok(resolution)
+    }
+
+    /// Repeats the change of `own` if `current` has it, and `resolution` lacks it.
+    fn keep_own_correction(&self, own: &OwnEdit, current: &Body, resolution: &mut Resolution) {
+        if !matches!(own.get_state(&self.roles), State::Revoked | State::Rejected)
+            && let Some(base) = own.get_base()
+            && is_change_included(&base, &own.edit.body, current)
+            && !is_change_included(&base, &own.edit.body, &resolution.merge.body)
+        {
+            resolution.apply_change(&base, &own.edit.body);
+        }
     }
 
     /// Lists the conflicts among `ancestor_ids` whose words `edit` or another listed one changed,

@@ -250,13 +250,17 @@ fn list_changed_words(field: Field, first: &Body, second: &Body) -> BTreeSet<Str
 /// Returns a body that has only `field` of `body`.
 pub(super) fn extract_field(body: &Body, field: Field) -> Body {
     let mut result = Body::default();
+    copy_field(field, body, &mut result);
+    result
+}
+
+pub(super) fn copy_field(field: Field, source: &Body, destination: &mut Body) {
     match field {
-        Field::Title => result.title.clone_from(&body.title),
-        Field::Tags => result.tags.clone_from(&body.tags),
-        Field::Synopsis => result.synopsis.clone_from(&body.synopsis),
+        Field::Title => destination.title.clone_from(&source.title),
+        Field::Tags => destination.tags.clone_from(&source.tags),
+        Field::Synopsis => destination.synopsis.clone_from(&source.synopsis),
         Field::Deleted => {}
     }
-    result
 }
 
 #[cfg(test)]

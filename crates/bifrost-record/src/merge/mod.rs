@@ -20,6 +20,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
+use moves::is_added_term_removed;
 use text::{is_text_included, merge_text, remove_undone_text};
 
 /// Limit on the versions that are searched for the change of one edit.
@@ -43,6 +44,8 @@ pub struct Merge {
     pub body: Body,
     /// The fields in which the changes overlap, or together exceed a size limit.
     pub conflicts: Vec<Field>,
+    /// Those of `conflicts` whose merged value is too large or blank, so that `body` has that of `own`.
+    pub invalid_fields: Vec<Field>,
 }
 
 /// Applies the change on top of `other`.
@@ -50,6 +53,7 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
     let mut merge = Merge {
         body: own.clone(),
         conflicts: Vec::new(),
+        invalid_fields: Vec::new(),
     };
     if own.has_equal_text(base) {
         merge.body = Body {
@@ -68,13 +72,18 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
     let title = merge_text(&base.title, &own.title, &other.title);
     let (tags, has_tag_conflict) = merge_tags(&base.tags, &own.tags, &other.tags);
     let synopsis = merge_text(&base.synopsis, &own.synopsis, &other.synopsis);
-    let Merge { body, conflicts } = &mut merge;
+    let Merge {
+        body,
+        conflicts,
+        invalid_fields,
+    } = &mut merge;
     (body.title, body.tags, body.synopsis) = (title.text, tags, synopsis.text);
     body.normalize();
     let is_title_invalid = body.title.len() > MAX_TITLE_BYTES
         || body.title.trim().is_empty() && ![&own.title, &other.title].contains(&&body.title);
     if is_title_invalid {
         body.title.clone_from(&own.title);
+        invalid_fields.push(Field::Title);
     }
     if is_title_invalid || title.has_conflict {
         conflicts.push(Field::Title);
@@ -82,6 +91,7 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
     let are_tags_invalid = body.tags.len() > MAX_TAG_COUNT;
     if are_tags_invalid {
         body.tags.clone_from(&own.tags);
+        invalid_fields.push(Field::Tags);
     }
     if are_tags_invalid || has_tag_conflict {
         conflicts.push(Field::Tags);
@@ -89,6 +99,7 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
     let is_synopsis_invalid = body.synopsis.len() > MAX_SYNOPSIS_BYTES;
     if is_synopsis_invalid {
         body.synopsis.clone_from(&own.synopsis);
+        invalid_fields.push(Field::Synopsis);
     }
     if is_synopsis_invalid || synopsis.has_conflict {
         conflicts.push(Field::Synopsis);
@@ -137,6 +148,13 @@ pub fn is_change_inherited(base: &Body, own: &Body, versions: impl Iterator<Item
     (versions.take(MAX_COMPARED_VERSION_COUNT))
         .take_while(|version| is_change_included(base, own, version))
         .any(|version| is_change_redundant(base, own, &version))
+}
+
+/// Returns whether `before` has a word that the change added to a text, and `after` lacks it.
+pub fn is_addition_removed(base: &Body, own: &Body, before: &Body, after: &Body) -> bool {
+    let bodies = [base, own, before, after];
+    is_added_term_removed(bodies.map(|body| &*body.title))
+        || is_added_term_removed(bodies.map(|body| &*body.synopsis))
 }
 
 /// Returns whether `edit` changed the protection of its `parent`, and `version` has the other value.

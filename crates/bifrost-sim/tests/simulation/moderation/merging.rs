@@ -6,6 +6,7 @@ mod lost_changes;
 mod lost_reverts;
 mod needless_conflicts;
 mod recovery;
+mod resolutions;
 mod reverted_branches;
 mod review_delivery;
 mod status;

@@ -305,3 +305,32 @@ async fn default_revert_does_not_skip_an_edit_that_is_revoked_for_another() -> R
     assert!(error.to_string().contains("name the edit_id"), "{error}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolution_of_words_that_a_successor_replaced_needs_the_field() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    publish_edit(cluster, 1, "edit VIDEO --title Old").await?;
+    (cluster.get_emulator()).set_partition(&[vec![3, LAPTOP], vec![0, 1, 2]], false);
+    let edit = run_command(cluster, LAPTOP, "edit VIDEO --title Spoiler --timeout 0")?;
+    wait_for_output(cluster, 3, "show VIDEO --local", |winner| {
+        winner["title"] == "Spoiler"
+    })
+    .await?;
+    run_command(cluster, 3, "edit VIDEO --title Redacted --timeout 0")?;
+    for option in ["--title Theirs", "--add-tag a", "--add-tag b"] {
+        run_command(cluster, 1, &format!("edit VIDEO {option} --timeout 0"))?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_for_output(cluster, LAPTOP, "edits", |page| {
+        page["edits"][0]["outcome"] == "conflict"
+    })
+    .await?;
+    let command = format!("resolve {}", edit["edit_id"].as_str().unwrap());
+    let error = run_command(cluster, LAPTOP, &command).unwrap_err();
+    assert!(
+        error.to_string().contains("pass the resolved title"),
+        "{error}"
+    );
+    publish_edit(cluster, LAPTOP, &format!("{command} --title Mine")).await?;
+    Ok(())
+}

@@ -249,7 +249,7 @@ fn resolving_consecutive_edits_in_any_order_gives_the_final_text() {
                 let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
                 change_body(&mut simulation, AUTHOR, |body| {
                     *body = reader
-                        .compute_resolution(&edit, &base, body)
+                        .compute_resolution(&edit, &base, body, &[])
                         .unwrap()
                         .merge
                         .body;
@@ -414,7 +414,7 @@ fn resolution_omits_an_earlier_conflict_that_only_another_author_changed() {
     );
     let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
     let resolution =
-        (reader.compute_resolution(&second, &base, &get_body(&simulation, AUTHOR))).unwrap();
+        (reader.compute_resolution(&second, &base, &get_body(&simulation, AUTHOR), &[])).unwrap();
     assert_eq!(
         (&*resolution.merge.body.title, resolution.ancestor_ids),
         ("Right", Vec::new())

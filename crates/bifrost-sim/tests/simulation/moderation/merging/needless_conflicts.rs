@@ -127,3 +127,15 @@ fn throttled_lookups_do_not_count_as_missing_history() {
     simulation.run_for(seconds(30));
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
 }
+
+#[test]
+fn undo_of_one_of_two_additions_is_no_conflict() {
+    let mut simulation = start_partition(7);
+    set_title(&mut simulation, AUTHOR, "Restored Video 0 trailer");
+    let undo = set_title(&mut simulation, AUTHOR, "Restored Video 0");
+    set_title(&mut simulation, 6, "Video 0 remake");
+    extend_branch(&mut simulation, 6, 2);
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 0, 0), "Restored Video 0 remake");
+    assert_eq!(get_outcome(&simulation, &undo), Outcome::Included);
+}

@@ -1,0 +1,158 @@
+//! A resolution neither removes nor restores text beyond its conflict.
+
+use std::sync::mpsc;
+
+use bifrost_protocol::authoring::Resolution;
+use bifrost_protocol::sync::{HistoryQuery, HistoryScope};
+
+use super::*;
+
+const AUTHOR: usize = 2;
+
+/// Resolves the conflict `edit` with the fetched history, as the API does.
+fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolution {
+    assert_eq!(get_outcome(simulation, edit), Outcome::Conflict);
+    let query = HistoryQuery {
+        key: edit.key(),
+        before: None,
+        limit: 256,
+    };
+    let (sender, receiver) = mpsc::channel();
+    simulation.call(AUTHOR, |peer| {
+        peer.fetch_history(query, HistoryScope::All(Vec::new()), move |_, page| {
+            sender.send(page).unwrap()
+        })
+    });
+    simulation.run_for(seconds(7));
+    let versions = receiver.try_recv().unwrap().unwrap().versions;
+    let parent = (simulation.get_store(AUTHOR)).get_edit(&edit.parent().unwrap());
+    let (base, current) = (parent.unwrap().unwrap(), get_body(simulation, AUTHOR));
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    (reader.compute_resolution(edit, &base.body, &current, &versions)).unwrap()
+}
+
+/// Starts a partition in which both sides have the title `base`.
+fn start_with_title(base: &str) -> Simulation {
+    let mut simulation = start_partition(8);
+    set_title(&mut simulation, 6, base);
+    heal_partition(&mut simulation);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    simulation
+}
+
+/// Resolves the title `own`, which lost to `other` together with another author's `successors`.
+/// Returns `None` if the title is ambiguous.
+fn resolve_title([base, own, other]: [&str; 3], successors: &[&str]) -> Option<String> {
+    let mut simulation = start_with_title(base);
+    let edit = set_title(&mut simulation, AUTHOR, own);
+    simulation.stop(AUTHOR);
+    for title in successors {
+        set_title(&mut simulation, 3, title);
+    }
+    set_title(&mut simulation, 6, other);
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    (resolution.ambiguous_fields.is_empty()).then_some(resolution.merge.body.title)
+}
+
+#[test]
+fn resolution_omits_the_words_that_a_successor_removed() {
+    let mut simulation = start_partition(6);
+    let base = get_body(&simulation, AUTHOR);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = "Left".into();
+        body.synopsis += " Spoiler.";
+    });
+    change_body(&mut simulation, 3, |body| {
+        body.synopsis.clone_from(&base.synopsis)
+    });
+    submit_fix(&mut simulation, 1, 0, "Right", false);
+    change_body(&mut simulation, 1, |body| {
+        body.synopsis.clone_from(&base.synopsis)
+    });
+    heal_partition(&mut simulation);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    let body = resolution.merge.body;
+    assert_eq!((&*body.title, body.synopsis), ("Left", base.synopsis));
+    assert_eq!(resolution.ambiguous_fields, []);
+}
+
+#[test]
+fn resolution_keeps_the_reapplied_addition_of_another_authors_successor() {
+    let base = "The cook is the villain of the story. The ferry leaves.";
+    let own = "A girl and a dog wait on the pier. The music is by a friend of the director. The ferry leaves.";
+    let successor = own.replace(
+        "The ferry",
+        "It was filmed in the north of Norway. The ferry",
+    );
+    assert_eq!(
+        resolve_title([base, own, base], &[&successor]),
+        Some(successor)
+    );
+}
+
+#[test]
+fn resolution_follows_the_successors_or_is_ambiguous() {
+    let texts = [
+        "Trains leave.",
+        "Trains leave. Snow falls. Nobody survives.",
+        "Trains leave. Music plays.",
+    ];
+    let shortened = "Trains leave. Snow falls.";
+    for (successors, expected) in [
+        (&[shortened][..], Some(shortened)),
+        (&[shortened, texts[1]], Some(texts[1])),
+        (
+            &["Old trains leave. Snow falls. Nobody survives."],
+            Some("Old trains leave. Snow falls. Nobody survives."),
+        ),
+        (&["Trains leave. Snow falls. The ending is open."], None),
+    ] {
+        let title = resolve_title(texts, successors);
+        assert_eq!(title.as_deref(), expected, "{successors:?}");
+    }
+}
+
+#[test]
+fn resolution_of_an_undone_addition_keeps_the_winners_addition() {
+    for (first_author, first, second, expected) in [
+        (
+            AUTHOR,
+            "Old red film trailer",
+            "Old green film",
+            "Old green film remake",
+        ),
+        (
+            AUTHOR,
+            "Old grey film trailer",
+            "Old green film",
+            "Old green film remake",
+        ),
+        (
+            3,
+            "Old grey film trailer",
+            "Old green film",
+            "Old green film remake",
+        ),
+    ] {
+        let mut simulation = start_with_title("Old red film");
+        set_title(&mut simulation, first_author, first);
+        let edit = set_title(&mut simulation, AUTHOR, second);
+        set_title(&mut simulation, 6, "Old blue film remake");
+        extend_branch(&mut simulation, 6, 3);
+        heal_partition(&mut simulation);
+        let resolution = resolve_conflict(&mut simulation, &edit);
+        assert_eq!(resolution.merge.body.title, expected, "{first}");
+        assert_eq!(resolution.ambiguous_fields, []);
+    }
+}
+
+#[test]
+fn resolution_beyond_a_size_limit_is_ambiguous() {
+    let [own, other] = ["a", "b"].map(|letter| letter.repeat(bifrost_record::MAX_TITLE_BYTES / 2));
+    let [own, other] = [format!("{own} Old film"), format!("Old film {other}")];
+    assert_eq!(resolve_title(["Old film", &own, &other], &[]), None);
+}
