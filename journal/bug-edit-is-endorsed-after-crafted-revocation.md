@@ -1,12 +1,13 @@
-# An edit is endorsed again after a crafted revocation
+# The sweep reported an endorsement that preceded its signer's knowledge
 
-**Found by.** The seed sweep, seed 3005280. It was not tried on real processes.
+**Found by.** The seed sweep, in seed 3005280, which a model traced.
 
-**Symptom.** A moderator's crafted revocation lists its own endorsement of a guest's reapplication. The owner stores that endorsement and
-the revocation, and still endorses the edit.
+**Symptom.** The owner seemed to endorse a guest's edit although it stored a revoked endorsement of it.
 
-**Cause.** Not traced. Unlike a rollback, the crafted record has no entry for the change.
+**Cause.** The checker, not the product. The first guess, a crafted revocation in the same run, was wrong: its pages were withheld, so it had
+no effect. The owner had blocked the first endorser. It then endorsed the pending copy, and only afterwards received the copy with the revoked
+endorsement, for custody. Both writes fell between two checks, and the rule looked at the whole disk.
 
-**Fix.** Open; none was tried.
+**Fix.** The rule counts the copies that the endorser's disk had before the new one.
 
-**Test.** Expected to fail: `edit_is_not_endorsed_again_after_a_crafted_revocation_in_seed_3005280`.
+**Test.** `checker_reports_an_endorsement_only_if_it_follows_a_revoked_one_on_its_signers_disk`, which has both orders.

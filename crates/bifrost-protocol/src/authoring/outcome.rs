@@ -80,7 +80,8 @@ impl EditFilter {
 
 impl OutcomeReader {
     /// Returns the outcome of `edit` while `winner` is shown, or `None` if this peer does not
-    /// track it. A reapplication has the outcome of its original.
+    /// track it, or lacks the parent that shows whether a later text still has its change. A
+    /// reapplication has the outcome of its original.
     pub fn get_outcome(
         &self,
         edit: &VerifiedEdit,
@@ -149,6 +150,13 @@ impl OutcomeReader {
             }
             State::Applied { .. } | State::Waiting => Outcome::Waiting,
         };
+        if outcome == Outcome::Changed
+            && own.entry.state != State::Closed
+            && own.get_base().is_none()
+            && winner.is_some_and(|winner| winner.body.deleted == own.edit.body.deleted)
+        {
+            return Ok(None);
+        }
         Ok(Some(OutcomeReport {
             outcome,
             conflict,

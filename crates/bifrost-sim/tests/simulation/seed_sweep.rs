@@ -5,9 +5,9 @@ use std::time::Duration;
 use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::authority::RollbackRequest;
 use bifrost_protocol::store::{Store, Write};
-use bifrost_record::{AuthorityRecord, Target, VerifiedEdit};
+use bifrost_record::{AuthorityRecord, EndorsementKind, Target, VerifiedEdit};
 use bifrost_sim::seed_sweep::{Checker, Coverage, Promise, run_seed};
-use bifrost_sim::{Simulation, SimulationConfig, make_body, make_video};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig, make_body, make_video};
 use rayon::prelude::*;
 
 const SETTLING_TIME: Duration = Duration::from_secs(20);
@@ -215,20 +215,43 @@ fn every_generation_has_a_cause_in_seed_3971() {
     run_seed(3971, &[]).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "known issue: SignsOnlyOwnChanges")]
-fn edit_is_not_endorsed_again_after_a_crafted_revocation_in_seed_3005280() {
-    run_seed(3_005_280, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+/// Returns the failing check after the owner has stored a guest's edit with the endorsements of
+/// `endorsers`, in that order. Peer 1 is blocked.
+fn check_stored_endorsements(endorsers: [usize; 2]) -> Result<(), Promise> {
+    let mut simulation = Simulation::new(SimulationConfig::with_roles(1, 1, 1, 1));
+    simulation.run_for(SETTLING_TIME);
+    let [owner_context, member_context] =
+        [0, 1].map(|index| simulation.get_signing_context(index, START_UNIX_MS));
+    let target = Target::Key(simulation.get_peer_id(1));
+    (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.run_for(SETTLING_TIME);
+    let mut checker = Checker::new(&simulation);
+    checker.check_observations(&mut simulation).unwrap();
+    let request = EditRequest::new(make_video(0), make_body("Title").into());
+    let edit = (simulation.call(2, |peer| peer.submit_edit(request))).unwrap();
+    checker.record_submission(&simulation, 2, edit.clone());
+    for index in endorsers {
+        let edit = (simulation.get_identity(index)).endorse_edit(
+            &simulation.get_community(),
+            &edit,
+            EndorsementKind::Allowance,
+            [owner_context, member_context][index],
+        );
+        let edit = edit.unwrap();
+        if index == 1 {
+            let endorsement = edit.get_headers().get_endorsement_part().unwrap();
+            checker.record_crafted_record(endorsement.compute_id());
+        }
+        (simulation.get_store(0).clone()).write(Write::Retain { edit });
+    }
+    (checker.check_observations(&mut simulation)).map_err(|violation| violation.promise)
 }
 
 #[test]
-#[should_panic(expected = "known issue: OutcomeIsTrue")]
-fn intact_change_reads_as_included_in_seed_3012789() {
-    run_seed(3_012_789, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: OutcomeIsTrue")]
-fn accepted_edit_of_a_removed_description_stops_waiting_in_seed_3012795() {
-    run_seed(3_012_795, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+fn checker_reports_an_endorsement_only_if_it_follows_a_revoked_one_on_its_signers_disk() {
+    assert_eq!(
+        check_stored_endorsements([1, 0]),
+        Err(Promise::SignsOnlyOwnChanges)
+    );
+    assert_eq!(check_stored_endorsements([0, 1]), Ok(()));
 }

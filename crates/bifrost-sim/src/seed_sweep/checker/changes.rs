@@ -80,8 +80,20 @@ pub(super) fn check_change(
     }
 
     let reader = simulation.get_peer(submission.author).get_outcome_reader();
-    let report = (reader.get_outcome(edit, shown.as_ref()).ok().flatten())
-        .expect("an author knows the outcome of its edit");
+    let Some(report) = reader.get_outcome(edit, shown.as_ref()).ok().flatten() else {
+        // No peer can tell what an edit has changed once its parent is on no disk.
+        let is_parent_lost = edit
+            .parent()
+            .is_some_and(|id| (ledger.list_held_copies(video)).all(|other| other.edit.id() != id));
+        let edit_text = ledger.format_edit(edit);
+        require!(is_parent_lost, OutcomeIsTrue, "{edit_text} has no outcome");
+        require!(
+            missing_changes.is_empty(),
+            NoSilentLoss,
+            "the changes {missing_changes:?} are lost: {edit_text} has no outcome"
+        );
+        return Ok(());
+    };
     let is_listed = |filter| {
         (reader.list_edits(filter, &[], usize::MAX))
             .is_ok_and(|page| page.edits.iter().any(|other| other.id() == edit.id()))

@@ -192,7 +192,7 @@ impl Checker {
     }
 
     /// The scenario signed the record `id` itself, as a modified program would.
-    pub(super) fn record_crafted_record(&mut self, id: bifrost_record::RecordId) {
+    pub fn record_crafted_record(&mut self, id: bifrost_record::RecordId) {
         self.signing.crafted_ids.insert(id);
     }
 }

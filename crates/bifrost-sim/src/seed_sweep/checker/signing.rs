@@ -336,7 +336,9 @@ fn check_endorsement(ledger: &Ledger, copy: &EditCopy, part: &Part) -> CheckResu
     let is_revoked = |part: &Part| {
         disk.previous_oracle.is_part_revoked(part) && disk.oracle.is_part_revoked(part)
     };
+    // The disk lists its copies in the order of their writes. A later one was unknown at the signing.
     let mut endorsements = (disk.list_copies(edit.video()))
+        .take_while(|other| !std::ptr::eq(*other, copy))
         .filter(|other| other.rank == copy.rank)
         .filter_map(|other| other.headers[0].1);
     let is_review =

@@ -287,7 +287,11 @@ impl VersionChecker {
 fn can_reach_member(simulation: &Simulation, ledger: &Ledger, index: usize) -> bool {
     let (mut visited, mut queue) = (BTreeSet::from([index]), vec![index]);
     while let Some(peer) = queue.pop() {
-        let neighbors = simulation.list_neighbors(peer).into_iter();
+        // A link stays open until its timeout, although a partition drops its packets.
+        let partition = &simulation.scheduler.environment.partition;
+        let neighbors = (simulation.list_neighbors(peer).into_iter()).filter(|&other| {
+            !partition.is_blocked(peer, other) && !partition.is_blocked(other, peer)
+        });
         queue.extend(
             neighbors.filter(|other| simulation.is_ready(*other) && visited.insert(*other)),
         );

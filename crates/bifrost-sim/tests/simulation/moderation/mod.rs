@@ -15,6 +15,7 @@ mod known_issues_moderation;
 mod merging;
 mod merging_attacks;
 mod merging_faults;
+mod missing_versions;
 mod outcomes;
 mod pending_edits;
 mod provenance;
