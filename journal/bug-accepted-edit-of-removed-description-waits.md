@@ -1,11 +1,12 @@
-# An accepted edit of a removed description stays `waiting`
+# An accepted edit of a removed description stayed `waiting`
 
-**Found by.** The seed sweep, seed 3012795. It was not tried on real processes.
+**Found by.** The seed sweep, in seed 3012795, which a model traced. It was not tried on real processes.
 
-**Symptom.** A revocation removes all versions of the video, including the fix that accepted the edit. The edit reads as `waiting` for good.
+**Symptom.** A revocation removed all versions of the video, including the fix that had accepted the edit. The edit read as `waiting` for good.
 
-**Cause.** Not traced.
+**Cause.** Without a winner, the examination called every edit `waiting`. That suits an edit that goes to review, but a decided one never does.
 
-**Fix.** Open; none was tried.
+**Fix.** As under a winner, the edit is `revoked` if its moderator's fix is, and otherwise a conflict. The conflict is an overlap with the
+deletion, because that kind is examined again after an undo.
 
-**Test.** Expected to fail: `accepted_edit_of_a_removed_description_stops_waiting_in_seed_3012795`.
+**Test.** `accepted_edit_of_a_removed_description_is_a_conflict_until_the_undo`.

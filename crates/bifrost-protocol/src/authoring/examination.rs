@@ -137,7 +137,7 @@ impl Examiner<'_> {
                 (None, Some(transition)) => {
                     self.resolve_state(own, &edits[index + 1..], transition)?
                 }
-                (None, None) => State::Waiting,
+                (None, None) => self.resolve_absent_state(own)?,
             };
             let state = self.track_pending_attempt(own, state, winner.as_ref(), &mut examination);
             let merge_writes = (transition.as_mut()).map_or_else(Vec::new, |transition| {
@@ -405,9 +405,16 @@ impl Examiner<'_> {
                 || accepting_id.is_some_and(|id| node.rank.id == id || node.original == Some(id))
         });
         if let Descent::Found(node) = descent {
+            let lacks_shared_change = || {
+                (transition.ancestry.read_body(&node.rank.id))
+                    .is_some_and(|body| self.lacks_shared_change(own, &body))
+            };
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
                 false if node.rank == *rank => make_applied(node.rank),
+                false if lacks_shared_change() && !own.is_included_in(winner) => {
+                    State::Conflict(ConflictCause::Unauthorized)
+                }
                 false
                     if !reapplications.contains(&node.rank.id)
                         && !is_accepting(&node)
@@ -802,14 +809,9 @@ impl Examiner<'_> {
             });
         }
         let conflict = State::Conflict(ConflictCause::Unauthorized);
-        let moderator = own.decision.as_ref().map(|decision| decision.moderator);
         Ok(match accepting_edit {
-            // If the winner already had the change, the decision names that edit of another author.
             Some(edit) if self.roles.check_edit(&edit) == Validity::Revoked => {
-                match edit.is_fix()
-                    && Some(edit.author()) == moderator
-                    && check_own_headers(self.roles, &edit) == Validity::Revoked
-                {
+                match self.is_acceptance_revoked(own, &edit) {
                     true => State::Revoked,
                     false => conflict,
                 }
@@ -821,6 +823,45 @@ impl Examiner<'_> {
             }
             _ => conflict,
         })
+    }
+
+    /// Returns the state of `own` while its video has no valid winner. If the edit that accepted it is
+    /// revoked, no further review publishes it.
+    fn resolve_absent_state(&self, own: &OwnEdit) -> Result<State, ExaminationError> {
+        let Some(id) = own.get_accepting_id() else {
+            return Ok(State::Waiting);
+        };
+        let accepting_edit = (self.reader.get_edit(&id).ok().flatten())
+            .or_else(|| self.fetched.bases.get(&id).cloned());
+        Ok(match accepting_edit {
+            // A restoration is about to replace the stored winner.
+            _ if self.reader.get_winner(self.key)?.is_some() => State::Waiting,
+            Some(edit) if self.roles.check_edit(&edit) != Validity::Revoked => State::Waiting,
+            Some(edit) if self.is_acceptance_revoked(own, &edit) => State::Revoked,
+            None if !self.fetched.is_exhausted => return Err(ExaminationError::MissingBase(id)),
+            _ => State::Conflict(ConflictCause::Overlap(vec![Field::Deleted])),
+        })
+    }
+
+    /// Returns whether `accepting_edit` is a fix of the moderator that accepted `own`, and is itself
+    /// revoked. If the winner already had the change, the decision names that edit of another author.
+    fn is_acceptance_revoked(&self, own: &OwnEdit, accepting_edit: &VerifiedEdit) -> bool {
+        let moderator = own.decision.as_ref().map(|decision| decision.moderator);
+        accepting_edit.is_fix()
+            && Some(accepting_edit.author()) == moderator
+            && check_own_headers(self.roles, accepting_edit) == Validity::Revoked
+    }
+
+    /// Returns whether `body` lacks a part of `own` that its last reapplication left out, because the
+    /// parent of that, which is now revoked, had the same change.
+    fn lacks_shared_change(&self, own: &OwnEdit, body: &Body) -> bool {
+        (own.last_reapplication.as_ref())
+            .and_then(|attempt| self.reader.get_edit(&attempt.parent()?).ok()?)
+            .filter(|parent| self.roles.check_edit(parent) == Validity::Revoked)
+            .is_some_and(|parent| {
+                !own.compare_text(body, is_change_included)
+                    && !own.has_remainder(&parent.body, body)
+            })
     }
 
     /// Returns whether the accepting edit `node` has the change of `own`. A decision on the last

@@ -1,5 +1,6 @@
 //! Roles, invites, endorsement, review, blocks and rollback.
 
+mod accepted_edits;
 mod allowance;
 mod blocks;
 mod command_effects;

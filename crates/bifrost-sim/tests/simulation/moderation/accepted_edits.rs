@@ -1,0 +1,84 @@
+//! The outcomes of accepted edits after the rollback of a version that they build on.
+
+use bifrost_protocol::authoring::{EditFilter, Outcome};
+
+use super::decision_replication::set_allowance_blocked;
+use super::merging::{add_tag, change_body, get_body, get_outcome, list_own_ids};
+use super::review::{list_queue, wait_until_queued};
+use super::revocations::roll_back_key;
+use super::*;
+
+#[test]
+fn accepted_edit_of_a_removed_description_is_a_conflict_until_the_undo() {
+    const AUTHOR: usize = 3;
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 3, 3, 0));
+    submit_fix(&mut simulation, 1, 0, "Protected", true);
+    simulation.run_for(seconds(5));
+    simulation.partition(&[vec![0], (1..6).collect()]);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    wait_until_queued(&mut simulation, seconds(60), &[2], &[&edit]);
+    submit_fix(&mut simulation, 2, 0, "Protected", false);
+    (simulation.call(2, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    let id = roll_back_key(&mut simulation, 1, false);
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    assert_eq!(simulation.get_shown(AUTHOR, edit.video()), None);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [edit.id()]
+    );
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    assert_eq!(list_own_ids(&simulation, AUTHOR, EditFilter::Conflict), []);
+}
+
+#[test]
+fn accepted_reapplication_is_a_conflict_if_a_rolled_back_fix_had_a_part_of_its_change() {
+    const GUEST: usize = 5;
+    for is_change_shared in [false, true] {
+        let config = SimulationConfig::with_roles(2, 2, 3, 1).with_catalog(1);
+        let mut simulation = start_community(config);
+        add_tag(&mut simulation, 2, "wrong");
+        set_allowance_blocked(&mut simulation, true);
+        simulation.run_for(seconds(5));
+        simulation.partition(&[vec![GUEST], (0..GUEST).collect()]);
+        let edit = change_body(&mut simulation, GUEST, |body| {
+            body.title = "Corrected".into();
+            body.tags.retain(|tag| tag != "wrong");
+        });
+        let mut body = get_body(&simulation, 1);
+        body.tags.retain(|tag| !is_change_shared || tag != "wrong");
+        body.synopsis += " More.";
+        let request = EditRequest {
+            protect: Some(true),
+            ..EditRequest::new(edit.video(), body.into())
+        };
+        (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+        simulation.heal();
+        simulation.run_for(seconds(300));
+        let reapplication = list_queue(&simulation, 0).remove(0).edit;
+        assert_eq!(reapplication.original(), Some(edit.id()));
+        let decide_review = |simulation: &mut Simulation, is_accepted| {
+            (simulation.call(0, |peer| {
+                peer.decide_review(&reapplication.id(), is_accepted, "")
+            }))
+            .unwrap();
+            simulation.run_for(seconds(60));
+        };
+        decide_review(&mut simulation, false);
+        roll_back_key(&mut simulation, 1, false);
+        simulation.run_for(seconds(60));
+        decide_review(&mut simulation, true);
+        let body = get_body(&simulation, GUEST);
+        assert_eq!(body.title, "Corrected");
+        assert_eq!(body.tags.contains(&"wrong".into()), is_change_shared);
+        assert_eq!(
+            get_outcome(&simulation, &edit) == Outcome::Conflict,
+            is_change_shared
+        );
+    }
+}
