@@ -72,7 +72,7 @@ pub(crate) enum PeerEvent {
     AuthoringTableDamaged,
 
     // For `authority`.
-    /// This moderator's peer must revoke the endorsement of the winner.
+    /// This moderator's peer must revoke the rejected edit, or its endorsement.
     RejectedEditShown(VerifiedEdit),
     /// Holders have reported these entries, which a revoked list omits.
     ListExtensionNeeded(

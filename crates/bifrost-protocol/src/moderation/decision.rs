@@ -8,6 +8,7 @@ use bifrost_record::{
     encode, format_acceptance_summary, merge_edit, remove_undone_changes,
 };
 
+use super::enforcement::enforce_own_rejection;
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
@@ -121,6 +122,7 @@ impl Moderation {
         let OwnDecision { edit, signed } = own_decision;
         let decision = signed.payload.clone();
         self.store_decision(context, Some(&edit), &signed, true)?;
+        enforce_own_rejection(context, &edit);
         let replicated = self.index_rejection(context, &decision.edit);
         let author = edit.author();
         context.defer_until_durable(move |this: &mut Self, context| {

@@ -2,11 +2,13 @@
 //! the undo of a revocation has made valid again.
 //!
 //! Validity depends only on role records, so a moderator's peer revokes that endorsement or edit.
+//! If an undo could make it valid, the rejecting moderator does so with its decision.
 
 use std::time::Duration;
 
 use bifrost_record::{
-    EndorsementKind, RevocationCommand, RoleTable, VerifiedEdit, VideoKey, decode, encode,
+    Authority, EndorsementKind, RevocationCommand, RoleTable, Validity, VerifiedEdit, VideoKey,
+    decode, encode,
 };
 
 use super::{ENFORCEMENT_PREFIX, Moderation, ModerationTimer};
@@ -46,6 +48,28 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
             read_review_decision(&*context.reader, roles, &winner.get_change_id()),
             Ok(Some(decision)) if decision.accepted_as.is_none() && get_enforcer(decision.moderator) == context.peer_id()
         )
+}
+
+/// Revokes `edit`, which this peer has just rejected, if only other revocations keep it invalid. This
+/// peer may be offline when one of them is undone.
+pub(super) fn enforce_own_rejection(context: &mut Context, edit: &VerifiedEdit) {
+    let has_authority = edit.endorsement.is_some()
+        || matches!(
+            edit.header.payload.authority.get_base(),
+            Authority::Grant(_) | Authority::Appointment(_)
+        );
+    // After an undo, any other edit is a proposal or is pending.
+    if has_authority
+        && !edit.is_protected()
+        && matches!(
+            context.roles.check_edit(edit),
+            Validity::Revoked | Validity::Unauthorized
+        )
+        && is_rejected_winner(context, edit)
+        && !was_enforced(&context.roles, edit)
+    {
+        context.push_event(PeerEvent::RejectedEditShown(edit.clone()));
+    }
 }
 
 impl Moderation {
@@ -91,7 +115,8 @@ impl Moderation {
     }
 }
 
-/// Returns whether the valid `edit` or its endorsement was revoked before, which a moderator has undone.
+/// Returns whether `edit` or its endorsement has been revoked for a rejection, which a moderator
+/// may have undone.
 fn was_enforced(roles: &RoleTable, edit: &VerifiedEdit) -> bool {
     edit.get_headers().list_parts().any(|part| {
         roles.list_revocations().any(|status| {

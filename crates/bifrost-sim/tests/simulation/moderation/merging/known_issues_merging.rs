@@ -76,17 +76,6 @@ fn replacement_of_an_old_imported_edit_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an undo shows an edit that an absent moderator rejected")]
-fn rejection_of_an_absent_moderator_outlasts_the_undo_of_a_block() {
-    let (simulation, edit) =
-        super::review_delivery::undo_block_after_rejection(1, |simulation| simulation.stop(1));
-    assert!(
-        !simulation.is_showing(0, &edit),
-        "known issue: an undo shows an edit that an absent moderator rejected"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: a recall omits old edits that lose later")]
 fn all_old_edits_that_lose_after_a_disk_loss_are_listed() {
     let conflict_count = super::disk_loss::count_later_conflicts(8 * 86_400);

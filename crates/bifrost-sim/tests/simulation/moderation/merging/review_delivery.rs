@@ -1,5 +1,7 @@
 //! Each saved proposal reaches review, and its decision stays in force.
 
+use bifrost_record::{RevocationCommand, RevocationStatus};
+
 use super::super::review::{list_queue, wait_until_queued};
 use super::lost_changes::isolate_peer;
 use super::*;
@@ -79,7 +81,7 @@ fn moderators_own_proposals_beyond_its_share_reach_review() {
 }
 
 /// `moderator` rejects an edit that was in flight during a block, which the owner undoes after `prepare_undo`.
-pub(super) fn undo_block_after_rejection(
+fn undo_block_after_rejection(
     moderator: usize,
     prepare_undo: impl FnOnce(&mut Simulation),
 ) -> (Simulation, VerifiedEdit) {
@@ -94,9 +96,12 @@ pub(super) fn undo_block_after_rejection(
     simulation.run_for(seconds(10));
     let roles = simulation.get_peer(0).get_roles().clone();
     prepare_undo(&mut simulation);
-    for status in roles.list_revocations() {
-        undo_rollback(&mut simulation, &status.id);
-    }
+    let is_block =
+        |status: &RevocationStatus| status.revocation.command == RevocationCommand::Block;
+    undo_rollback(
+        &mut simulation,
+        &roles.list_revocations().find(is_block).unwrap().id,
+    );
     simulation.run_for(seconds(120));
     (simulation, edit)
 }
@@ -119,4 +124,21 @@ fn rejection_outlasts_the_undo_of_a_block() {
         assert_eq!(get_title(&simulation, 1, 0), "Rejected");
         assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
     }
+}
+
+#[test]
+fn undo_of_a_block_never_shows_an_edit_that_an_absent_moderator_rejected() {
+    let (simulation, edit) = undo_block_after_rejection(1, |simulation| {
+        simulation.stop(1);
+        simulation.take_observations();
+    });
+    assert!(list_shown(&simulation).all(|(_, shown)| shown.id() != edit.id()));
+    assert_eq!(get_title(&simulation, 0, 0), "Video 0");
+}
+
+#[test]
+fn rollback_of_a_moderator_ends_its_rejection_of_a_blocked_edit() {
+    let (mut simulation, edit) = undo_block_after_rejection(1, |_| {});
+    roll_back_peer(&mut simulation, 1);
+    simulation.wait_until_shown(seconds(60), &edit);
 }
