@@ -6,6 +6,6 @@
 
 **Cause.** A neighbor returned only the 64 newest edits from which its winners descended.
 
-**Fix.** It returns all of the last 7 days, which costs their download from each neighbor. The limit stays for older ones, which only a longer partition can make lose. Without it, each neighbor would send the author's whole history.
+**Fix.** It returns all of the last 7 days, which costs their download from each neighbor. The limit first stayed for older ones, which a longer partition can still make lose. They now follow in a second pass, so that they never displace a losing edit from the 1,024 pages. Cost: each neighbor sends all the superseded edits of that author that it has.
 
-**Test.** `all_edits_that_lose_after_a_disk_loss_are_listed`, and `all_old_edits_that_lose_after_a_disk_loss_are_listed`, which is expected to fail.
+**Test.** `all_edits_that_lose_after_a_disk_loss_are_listed`, and `all_old_edits_that_lose_after_a_disk_loss_are_listed`.

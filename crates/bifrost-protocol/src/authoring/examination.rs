@@ -334,11 +334,9 @@ impl Examiner<'_> {
     ) -> Result<State, ExaminationError> {
         let Entry { rank, state, .. } = &own.entry;
         let reapplications = own.get_complete_reapplications();
-        let is_unsignable = matches!(
-            state,
-            State::Conflict(ConflictCause::Contention | ConflictCause::Unauthorized)
-        );
-        if is_unsignable && transition.common_ancestor == Some(*transition.winner.rank()) {
+        // After the undo of a successor's revocation, an earlier reapplication is complete again.
+        let may_be_complete = !own.merge_record.undoing_ids.is_empty() && !own.is_merge_outdated;
+        if is_unsignable(own, transition) && !may_be_complete {
             return Ok(state.clone());
         }
         // The outcome of a recovered edit needs its parent, even if the winner descends from it.
@@ -425,9 +423,12 @@ impl Examiner<'_> {
                 false => self.resolve_reapplied_state(own, node.rank, later_edits, transition)?,
             });
         }
-        if matches!(state, State::Conflict(ConflictCause::Overlap(_)))
+        if is_unsignable(own, transition) {
+            return Ok(state.clone());
+        } else if let State::Conflict(ConflictCause::Overlap(fields)) = state
             && accepting_id.is_none()
             && !self.is_merge_due(rank, transition)
+            && !may_have_equal_change(own, fields, transition)
         {
             return Ok(state.clone());
         }
@@ -555,6 +556,9 @@ impl Examiner<'_> {
         lost_ids: &[EditId],
         transition: &mut Transition<'_>,
     ) -> Result<State, ExaminationError> {
+        if is_unsignable(own, transition) {
+            return Ok(own.entry.state.clone());
+        }
         let Transition {
             winner,
             ancestry,
@@ -876,6 +880,25 @@ impl Examiner<'_> {
                 _ => own.is_included_in(transition.winner),
             }
     }
+}
+
+/// Returns whether a reapplication of `own` has already failed on the same winner.
+fn is_unsignable(own: &OwnEdit, transition: &Transition<'_>) -> bool {
+    matches!(
+        own.entry.state,
+        State::Conflict(ConflictCause::Contention | ConflictCause::Unauthorized)
+    ) && transition.common_ancestor == Some(*transition.winner.rank())
+}
+
+/// Returns whether the winner has changed one of the overlapping `fields`, and has the words of `own`.
+fn may_have_equal_change(own: &OwnEdit, fields: &[Field], transition: &Transition<'_>) -> bool {
+    let winner = transition.winner;
+    transition.previous.is_some_and(|previous| {
+        previous.body.deleted != winner.body.deleted
+            || (fields.iter()).any(|field| {
+                extract_field(&previous.body, *field) != extract_field(&winner.body, *field)
+            })
+    }) && own.is_included_in(winner)
 }
 
 /// Lists the fields in which `own`, or a successor that replaced its `change`, undoes a change of

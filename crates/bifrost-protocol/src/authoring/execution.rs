@@ -10,7 +10,7 @@ use super::ancestry::{FetchedHistory, Node};
 use super::examination::{Examination, ExaminationError, Examiner};
 use super::rebase::Plan;
 use super::schedule::{Scan, ScanPage};
-use super::table::{EditFilter, State, make_examined_rank_write};
+use super::table::{EditFilter, Entry, State, make_examined_rank_write};
 use super::{Authoring, AuthoringTimer};
 use crate::Context;
 use crate::errors::ConflictCause;
@@ -74,11 +74,13 @@ impl Authoring {
             );
         } else if let Some(scan) = self.schedule.take_scan() {
             self.is_job_running = true;
+            let author = context.peer_id();
             context.spawn_job(
-                move || (scan.read_page(&*reader, &roles, has_imports), scan),
+                move || (scan.read_page(&*reader, &roles, author, has_imports), scan),
                 move |this: &mut Self, context, (page, scan)| {
                     let delay = page.as_ref().map_or(RETRY_INTERVAL, |_| Duration::ZERO);
                     this.is_job_running = false;
+                    this.schedule.finish_scan();
                     match page {
                         Ok(page) => this.handle_scan_page(context, &scan, page),
                         Err(_) => this.schedule.add_scan(scan),
@@ -97,6 +99,14 @@ impl Authoring {
         }
         for (id, writes) in page.index_writes {
             self.update_indexes(context, id, writes);
+        }
+        for mut entry in page.revoked_imports {
+            if Entry::read(&*context.reader, entry.key, &entry.rank.id) == Ok(None) {
+                entry.state = State::Revoked;
+                self.write_entry(context, &entry, None);
+                // The revocation may have been undone during the job.
+                self.schedule.enqueue_video(entry.key);
+            }
         }
         for id in page.proposal_ids {
             self.report_status_change(context, id);

@@ -8,6 +8,7 @@ mod ancestry;
 mod entry_recovery;
 mod examination;
 mod execution;
+mod imported_edits;
 mod losing_branch;
 mod notification;
 mod outcome;
@@ -59,6 +60,8 @@ pub(crate) struct Authoring {
     is_job_running: bool,
     winner_log: WinnerLog,
     revocation_digest: Option<blake3::Hash>,
+    /// The same for the revocations whose target has this peer's key.
+    own_revocation_digest: Option<blake3::Hash>,
     /// Whether the revocations have changed since the last scan of all entries began.
     is_full_scan_due: bool,
     is_full_scan_running: bool,
@@ -75,7 +78,7 @@ impl Authoring {
             roles: context.roles.clone(),
             author: context.peer_id(),
             unexamined_keys: self.schedule.list_videos(),
-            has_backlog: self.schedule.has_backlog(),
+            backlog_position: self.schedule.get_unqueued_position(),
             are_indexes_stale: self.is_full_scan_due || self.is_full_scan_running,
         }
     }
@@ -182,8 +185,16 @@ impl Authoring {
     }
 
     fn apply_roles_to_authoring(&mut self, context: &mut Context) {
-        if self.checkpoint.is_some() {
-            let digest = compute_revocation_digest(&context.roles);
+        if let Some(checkpoint) = self.checkpoint {
+            let (roles, author) = (&context.roles, context.peer_id());
+            let digest = compute_revocation_digest(roles, |target| {
+                checkpoint.has_imports && roles.list_target_keys(target).contains(&author)
+            });
+            if std::mem::replace(&mut self.own_revocation_digest, digest) != digest {
+                let first_key = VideoKey(0);
+                self.schedule.add_scan(Scan::Imports { first_key });
+            }
+            let digest = compute_revocation_digest(roles, |_| true);
             self.is_full_scan_due |=
                 std::mem::replace(&mut self.revocation_digest, digest) != digest;
             context.advance_timer(

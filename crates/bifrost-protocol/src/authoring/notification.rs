@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{EditId, RoleTable, VideoKey, encode};
+use bifrost_record::{EditId, PeerId, RoleTable, Target, VideoKey, encode};
 
 use super::ancestry::count_text_bytes;
+use super::imported_edits::list_imported_edits;
 use super::own_edit::OwnEdit;
 use super::table::{Entry, State};
 use super::{Authoring, AuthoringTimer};
@@ -29,19 +30,27 @@ pub(super) struct WinnerLog {
     is_job_running: bool,
 }
 
-/// Returns a value that changes with the effect of any revocation, or `None` if there is none.
-pub(super) fn compute_revocation_digest(roles: &RoleTable) -> Option<blake3::Hash> {
+/// Returns a value that changes with the effect of any selected revocation, or `None` if there is none.
+pub(super) fn compute_revocation_digest(
+    roles: &RoleTable,
+    is_selected: impl Fn(Target) -> bool,
+) -> Option<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
-    for status in roles.list_revocations() {
+    for status in roles
+        .list_revocations()
+        .filter(|status| is_selected(status.revocation.target))
+    {
         hasher.update(&encode(&(status.id, status.until_ms, status.is_complete)));
     }
     (hasher.count() > 0).then(|| hasher.finalize())
 }
 
 /// Lists the own edits of the video `key` whose change may be in only one of `winner_ids`.
+/// `importer` is this peer, if it has edits without an entry.
 fn list_affected_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
+    importer: Option<PeerId>,
     key: VideoKey,
     winner_ids: Option<[EditId; 2]>,
 ) -> Result<Vec<EditId>, StoreError> {
@@ -52,11 +61,17 @@ fn list_affected_edits(
         .map(|winner| count_text_bytes(&winner.body))
         .sum();
     let mut ids = Vec::new();
-    for (index, entry) in Entry::list_all(reader, key)?.into_iter().enumerate() {
+    let mut entries = Entry::list_all(reader, key)?;
+    let stored_count = entries.len();
+    if let Some(author) = importer {
+        entries.extend(list_imported_edits(reader, author, key)?);
+    }
+    for (index, entry) in entries.into_iter().enumerate() {
         let id = entry.rank.id;
         if let [previous, winner] = &winners[..]
             && index * text_bytes < MAX_COMPARED_BYTES
-            && let Ok(Some(own)) = OwnEdit::load_entry(reader, roles, entry)
+            && let Ok(Some(edit)) = reader.get_edit(&id)
+            && let Ok(own) = OwnEdit::load(reader, roles, edit, (index < stored_count).then_some(entry))
             && let is_present = own.is_present_in(winner)
             && own.is_present_in(previous) == is_present
             // Any other absent change has read as waiting until the examination.
@@ -102,8 +117,12 @@ impl Authoring {
         (log.due_at, log.is_job_running) = (None, true);
         let winner_ids = std::mem::take(&mut self.winner_log.winner_ids);
         let (reader, roles) = (context.reader.clone(), context.roles.clone());
-        let list_edits =
-            move |(key, ids)| list_affected_edits(&*reader, &roles, key, ids).unwrap_or_default();
+        let importer = (self.checkpoint)
+            .is_some_and(|state| state.has_imports)
+            .then(|| context.peer_id());
+        let list_edits = move |(key, ids)| {
+            list_affected_edits(&*reader, &roles, importer, key, ids).unwrap_or_default()
+        };
         context.spawn_job(
             move || Vec::from_iter(winner_ids.into_iter().flat_map(list_edits)),
             |this: &mut Self, context, ids| {

@@ -7,6 +7,7 @@ use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit, VideoKe
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::{Ancestry, FetchedHistory};
+use super::imported_edits::list_imported_edits;
 use super::own_edit::OwnEdit;
 use super::table::{
     Checkpoint, EditFilter, Entry, IndexItem, State, list_index, read_examined_rank,
@@ -15,6 +16,9 @@ use crate::decisions::is_change_rejected;
 use crate::errors::ConflictCause;
 use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader};
+
+/// Limit on the unqueued winners that are searched for waiting edits.
+const MAX_LISTED_BACKLOG_LENGTH: usize = 1 << 16;
 
 /// What became of the change that an edit made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,8 +64,8 @@ pub struct OutcomeReader {
     pub(super) roles: Arc<RoleTable>,
     pub(super) author: PeerId,
     pub(super) unexamined_keys: BTreeSet<VideoKey>,
-    /// Whether other videos than `unexamined_keys` may await their examination.
-    pub(super) has_backlog: bool,
+    /// The winners after this position of the store may await their examination too.
+    pub(super) backlog_position: Option<u64>,
     /// Whether the indexes may still lack the effect of a revocation.
     pub(super) are_indexes_stale: bool,
 }
@@ -167,7 +171,7 @@ impl OutcomeReader {
 
     /// Returns whether `winner` awaits its examination, and is not known to descend from `edit`.
     fn may_have_lost(&self, edit: &VerifiedEdit, winner: &VerifiedEdit) -> bool {
-        (self.has_backlog || self.unexamined_keys.contains(&edit.key()))
+        (self.backlog_position.is_some() || self.unexamined_keys.contains(&edit.key()))
             && Ancestry::new(&*self.reader, &FetchedHistory::default(), winner.into())
                 .find_common_ancestor(*edit.rank())
                 != Some(*edit.rank())
@@ -178,13 +182,28 @@ impl OutcomeReader {
         is_change_rejected(&*self.reader, &self.roles, edit)
     }
 
-    /// Lists the applied edits that wait for the examination of a new winner. No index has them.
+    /// Lists the applied and the imported edits that wait for the examination of a new winner. No index has them.
     fn list_unexamined_items(&self) -> Result<Vec<IndexItem>, StoreError> {
         let (reader, mut items) = (&*self.reader, Vec::new());
-        for &key in &self.unexamined_keys {
+        let has_imports = Checkpoint::read(reader)
+            .is_ok_and(|state| state.is_some_and(|state| state.has_imports));
+        let mut keys = self.unexamined_keys.clone();
+        if let Some(position) = self.backlog_position {
+            let changes = reader.list_changes(position, MAX_LISTED_BACKLOG_LENGTH)?;
+            keys.extend(changes.iter().map(|change| change.winner.key));
+        }
+        for key in keys {
+            let mut entries = Entry::list_all(reader, key)?;
+            entries.retain(|entry| matches!(entry.state, State::Applied { .. }));
+            if has_imports {
+                entries.extend(list_imported_edits(reader, self.author, key)?);
+            }
+            if entries.is_empty() {
+                continue;
+            }
             let winner = reader.get_winner(key)?;
-            for entry in Entry::list_all(reader, key)? {
-                if matches!(entry.state, State::Applied { .. })
+            for entry in entries {
+                if winner.as_ref().map(VerifiedEdit::id) != Some(entry.rank.id)
                     && let Some(edit) = reader.get_edit(&entry.rank.id)?
                     && let Some(report) = self.get_outcome(&edit, winner.as_ref())?
                     && report.outcome == Outcome::Waiting

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bifrost_record::{EditId, RoleTable, VideoKey};
+use bifrost_record::{EditId, PeerId, RoleTable, Validity, VideoKey};
 
 use super::ancestry::FetchedHistory;
-use super::own_edit::OwnEdit;
+use super::imported_edits::list_imported_edits;
+use super::own_edit::{OwnEdit, check_own_headers};
 use super::table::{EditFilter, Entry, list_index, read_examined_rank};
 use crate::Instant;
-use crate::store::{StoreError, StoreReader, Write};
+use crate::store::{Principal, StoreError, StoreReader, Write};
 
 /// Limit on the videos that are queued or deferred. The store's change order has the others.
 const MAX_QUEUE_LENGTH: usize = 2048;
@@ -26,6 +27,10 @@ pub(super) struct Schedule {
     deferred: BTreeMap<VideoKey, Deferral>,
     /// The position in the store's change order after which winners are not queued.
     backlog_position: Option<u64>,
+    /// The start of the page of that order which a job is reading.
+    scanned_position: Option<u64>,
+    /// The first key of the videos that are to be searched for revoked imports.
+    import_key: Option<VideoKey>,
     /// The first key of the videos without a winner that are to be queued.
     absence_key: Option<VideoKey>,
     /// The videos of the running examination.
@@ -53,6 +58,7 @@ pub(super) struct Deferral {
 pub(super) enum Scan {
     Changes { after_position: u64 },
     Absences { first_key: VideoKey },
+    Imports { first_key: VideoKey },
     Index(EditFilter, Vec<u8>),
 }
 
@@ -65,6 +71,8 @@ pub(super) struct ScanPage {
     pub index_writes: Vec<(EditId, Vec<Write>)>,
     /// The proposals, whose visibility a revocation can change without a change of any index.
     pub proposal_ids: Vec<EditId>,
+    /// The revoked imports below a winner that has stayed, so that no examination has read them.
+    pub revoked_imports: Vec<Entry>,
     pub next_scan: Option<Scan>,
 }
 
@@ -74,6 +82,7 @@ impl Scan {
         &self,
         reader: &dyn StoreReader,
         roles: &RoleTable,
+        author: PeerId,
         has_imports: bool,
     ) -> Result<ScanPage, StoreError> {
         let mut page = ScanPage::default();
@@ -95,6 +104,28 @@ impl Scan {
                 page.next_scan = absences
                     .next_key
                     .map(|first_key| Self::Absences { first_key });
+            }
+            Self::Imports { first_key } => {
+                let keys = reader.list_principal_videos(
+                    Principal::Key(author),
+                    *first_key,
+                    SCAN_PAGE_LENGTH,
+                )?;
+                page.next_scan = (keys.get(SCAN_PAGE_LENGTH - 1))
+                    .and_then(|key| key.0.checked_add(1))
+                    .map(|key| Self::Imports {
+                        first_key: VideoKey(key),
+                    });
+                for key in keys {
+                    for entry in list_imported_edits(reader, author, key)? {
+                        if matches!(reader.get_winner(key), Ok(Some(winner)) if *winner.rank() > entry.rank)
+                            && let Ok(Some(edit)) = reader.get_edit(&entry.rank.id)
+                            && check_own_headers(roles, &edit) == Validity::Revoked
+                        {
+                            page.revoked_imports.push(entry);
+                        }
+                    }
+                }
             }
             Self::Index(filter, cursor) => {
                 for item in list_index(reader, *filter, cursor, SCAN_PAGE_LENGTH)? {
@@ -152,6 +183,19 @@ impl Schedule {
         self.backlog_position.is_some()
     }
 
+    /// Returns the position after which winners may be neither examined nor queued.
+    pub fn get_unqueued_position(&self) -> Option<u64> {
+        (self
+            .backlog_position
+            .into_iter()
+            .chain(self.scanned_position))
+        .min()
+    }
+
+    pub fn finish_scan(&mut self) {
+        self.scanned_position = None;
+    }
+
     pub fn enqueue_video(&mut self, key: VideoKey) {
         self.queue.insert(key);
     }
@@ -169,6 +213,10 @@ impl Schedule {
             }
             Scan::Absences { first_key } => {
                 let key = self.absence_key.get_or_insert(first_key);
+                *key = first_key.min(*key);
+            }
+            Scan::Imports { first_key } => {
+                let key = self.import_key.get_or_insert(first_key);
                 *key = first_key.min(*key);
             }
             Scan::Index(filter, cursor) => {
@@ -190,6 +238,7 @@ impl Schedule {
         if self.count_videos() >= MAX_SCANNED_LENGTH {
             return None;
         }
+        self.scanned_position = self.backlog_position;
         let changes =
             (self.backlog_position.take()).map(|after_position| Scan::Changes { after_position });
         changes
@@ -197,6 +246,7 @@ impl Schedule {
                 (self.index_scans.pop()).map(|(filter, cursor)| Scan::Index(filter, cursor))
             })
             .or_else(|| (self.absence_key.take()).map(|first_key| Scan::Absences { first_key }))
+            .or_else(|| (self.import_key.take()).map(|first_key| Scan::Imports { first_key }))
     }
 
     /// Removes the next videos to examine, each with the history that was fetched for it.

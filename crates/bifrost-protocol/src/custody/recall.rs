@@ -2,7 +2,6 @@
 //!
 //! Catch-up brings only winners, so without this the author would never learn of an edit that lost.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
@@ -21,24 +20,35 @@ use crate::{Channel, Context, LinkId};
 const REMAINING_COUNT: MetadataTable<usize> = MetadataTable::new(Table::OwnEdits);
 const REMAINING_COUNT_KEY: &[u8] = b"recall";
 const MAX_REQUEST_COUNT: usize = 64;
+/// The neighbors that have reduced [`REMAINING_COUNT`], each with the number of its listings.
+const LISTING_COUNTS: MetadataTable<BTreeMap<PeerId, u8>> = MetadataTable::new(Table::OwnEdits);
+const LISTING_COUNTS_KEY: &[u8] = b"recall listings";
+/// A neighbor is asked on this many links, because a listing can be interrupted.
+const MAX_LISTING_COUNT: u8 = 16;
 /// Limit on the pages that are requested from one neighbor.
 const MAX_PAGE_COUNT: usize = 1024;
-/// Limits on the videos that are read for one page, and on each of its two kinds of edits.
+/// Limits on the videos that are read for one page, and on its edits.
 const MAX_VIDEO_COUNT: usize = 16_384;
 const MAX_EDIT_COUNT: usize = 64;
-/// The ancestors of a winner can still lose when a partition ends. Up to this age, all are listed.
+/// The ancestors of a winner can still lose when a partition ends. Up to this age, they are listed first.
 const MAX_PAGED_ANCESTOR_AGE_MS: u64 = 7 * 86_400_000;
 
-/// The start of a page: a video, and the lowest id of its edits.
-type Cursor = (VideoKey, Option<EditId>);
+/// A listing reads the videos twice, so that [`MAX_PAGE_COUNT`] omits the least important edits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    LostOrRecent,
+    /// The revoked edits, and the older ancestors of the winners.
+    Remaining,
+}
+
+/// The start of a page: a pass, a video, and the lowest id of its edits.
+type Cursor = (Pass, VideoKey, Option<EditId>);
 
 #[derive(Default)]
 pub(super) struct RecallState {
     has_lost_disk: bool,
     /// The value of [`REMAINING_COUNT`], once it is read.
     remaining_count: Option<usize>,
-    /// The neighbors that have reduced `remaining_count` since the start.
-    counted_peers: BTreeSet<PeerId>,
     /// The neighbors that await an answer. One job at a time reads for them.
     requesting_links: BTreeSet<LinkId>,
     is_job_running: bool,
@@ -57,14 +67,52 @@ impl Default for RecallLinkState {
         Self {
             requested_page_count: 0,
             expects_answer: false,
-            cursor: Some((VideoKey(0), None)),
+            cursor: Some((Pass::LostOrRecent, VideoKey(0), None)),
         }
     }
 }
 
-/// Lists the valid, pending and proposed edits of `author`, and returns the cursor of the next page.
-/// The pages have all from which the winner is not known to descend, all since `since_ms`, and the
-/// newest others.
+/// Returns whether an edit with `validity` is returned to its author.
+fn is_recallable(validity: Validity) -> bool {
+    validity >= Validity::Proposal || validity == Validity::Revoked
+}
+
+/// Lists the edits of `author` in the video `key` that belong to `pass`.
+fn list_pass_ids(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    author: PeerId,
+    (pass, key): (Pass, VideoKey),
+    since_ms: u64,
+) -> BTreeSet<EditId> {
+    let (mut parent_ids, mut own_versions, mut ancestor_id) = (BTreeMap::new(), Vec::new(), None);
+    // A corrupt version hides only the later ones of its video.
+    let _ = reader.visit_versions(key, &mut |version| {
+        let header = &version.header.payload;
+        parent_ids.insert(version.rank.id, header.parent);
+        if version.kind == VersionKind::Winner {
+            ancestor_id = Some(version.rank.id);
+        } else if (header.author, header.reapplication) == (author, None)
+            && ancestor_id != Some(version.rank.id)
+            && let validity = roles.check_headers(version.get_headers())
+            && is_recallable(validity)
+        {
+            own_versions.push((version.rank, validity));
+        }
+        ControlFlow::Continue(())
+    });
+    while let Some(id) = ancestor_id {
+        ancestor_id = parent_ids.remove(&id).flatten();
+    }
+    own_versions.retain(|(rank, validity)| {
+        let is_urgent = *validity != Validity::Revoked
+            && (parent_ids.contains_key(&rank.id) || rank.timestamp_ms >= since_ms);
+        is_urgent == (pass == Pass::LostOrRecent)
+    });
+    own_versions.iter().map(|(rank, _)| rank.id).collect()
+}
+
+/// Lists one page of the edits of `author` that are no winners, and returns the cursor of the next.
 fn list_authors_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
@@ -72,58 +120,33 @@ fn list_authors_edits(
     cursor: Cursor,
     since_ms: u64,
 ) -> Result<(Vec<Edit>, Option<Cursor>), StoreError> {
-    let (mut lost_edits, mut ancestors, mut next_cursor) = (BTreeSet::new(), BTreeSet::new(), None);
+    let (pass, first_key, _) = cursor;
+    let mut edits = Vec::new();
+    let mut next_cursor =
+        (pass == Pass::LostOrRecent).then_some((Pass::Remaining, VideoKey(0), None));
     let keys =
-        reader.list_principal_videos(Principal::Key(author), cursor.0, MAX_VIDEO_COUNT + 1)?;
+        reader.list_principal_videos(Principal::Key(author), first_key, MAX_VIDEO_COUNT + 1)?;
     for (index, key) in keys.into_iter().enumerate() {
-        if index == MAX_VIDEO_COUNT || lost_edits.len() >= MAX_EDIT_COUNT {
-            next_cursor = Some((key, None));
+        if index == MAX_VIDEO_COUNT || edits.len() >= MAX_EDIT_COUNT {
+            next_cursor = Some((pass, key, None));
             break;
         }
-        let (mut parent_ids, mut own_ranks, mut ancestor_id) = (BTreeMap::new(), Vec::new(), None);
-        // A corrupt version hides only the later ones of its video.
-        let _ = reader.visit_versions(key, &mut |version| {
-            let header = &version.header.payload;
-            parent_ids.insert(version.rank.id, header.parent);
-            if version.kind == VersionKind::Winner {
-                ancestor_id = Some(version.rank.id);
-            } else if (header.author, header.reapplication) == (author, None)
-                && ancestor_id != Some(version.rank.id)
-                && roles.check_headers(version.get_headers()) >= Validity::Proposal
-            {
-                own_ranks.push(version.rank);
-            }
-            ControlFlow::Continue(())
-        });
-        while let Some(id) = ancestor_id {
-            ancestor_id = parent_ids.remove(&id).flatten();
-        }
-        for rank in own_ranks {
-            if !parent_ids.contains_key(&rank.id) && rank.timestamp_ms < since_ms {
-                ancestors.insert((Reverse(rank.timestamp_ms), rank.id));
-            } else if (key, Some(rank.id)) >= cursor {
-                lost_edits.insert((key, rank.id));
-            }
-            if ancestors.len() > MAX_EDIT_COUNT {
-                ancestors.pop_last();
-            }
-        }
+        let ids = list_pass_ids(reader, roles, author, (pass, key), since_ms).into_iter();
+        edits.extend(
+            (ids.filter(|id| (pass, key, Some(*id)) >= cursor))
+                .filter_map(|id| reader.get_edit(&id).ok()?)
+                .take(MAX_EDIT_COUNT + 1),
+        );
     }
-    let read_edit = |id: &EditId| reader.get_edit(id).ok()?;
-    let lost_edits = Vec::from_iter(
-        (lost_edits.iter().filter_map(|(_, id)| read_edit(id))).take(MAX_EDIT_COUNT + 1),
-    );
-    let edits = collect_batch(
-        (lost_edits.iter().take(MAX_EDIT_COUNT).cloned())
-            .chain(ancestors.iter().filter_map(|(_, id)| read_edit(id))),
-    );
-    let omitted_edit = lost_edits.get(edits.len().min(MAX_EDIT_COUNT));
-    Ok((
-        edits,
-        omitted_edit
-            .map(|edit| (edit.key(), Some(edit.id())))
-            .or(next_cursor),
-    ))
+    if let Some(next_cursor @ (Pass::Remaining, ..)) = next_cursor
+        && pass == Pass::LostOrRecent
+        && edits.is_empty()
+    {
+        return list_authors_edits(reader, roles, author, next_cursor, since_ms);
+    }
+    let batch = collect_batch(edits.iter().take(MAX_EDIT_COUNT).cloned());
+    let omitted_cursor = (edits.get(batch.len())).map(|edit| (pass, edit.key(), Some(edit.id())));
+    Ok((batch, omitted_cursor.or(next_cursor)))
 }
 
 impl RecallState {
@@ -140,6 +163,7 @@ impl Custody {
             && !std::mem::replace(&mut self.recall.has_lost_disk, true)
         {
             self.recall.set_remaining_count(context, MAX_REQUEST_COUNT);
+            LISTING_COUNTS.remove_value(context, LISTING_COUNTS_KEY);
         }
         let remaining_count = *self.recall.remaining_count.get_or_insert_with(|| {
             (REMAINING_COUNT.read_value(&*context.reader, REMAINING_COUNT_KEY))
@@ -154,10 +178,18 @@ impl Custody {
             && let Some(state) = self.get_custody_link(context, link)
             && state.recall.requested_page_count == 0
         {
-            if self.recall.counted_peers.insert(context.links[&link].peer) {
+            let counts = LISTING_COUNTS.read_value(&*context.reader, LISTING_COUNTS_KEY);
+            let mut counts = counts.ok().flatten().unwrap_or_default();
+            let count = counts.entry(context.links[&link].peer).or_default();
+            if *count >= MAX_LISTING_COUNT {
+                return;
+            }
+            *count += 1;
+            if *count == 1 {
                 self.recall
                     .set_remaining_count(context, remaining_count - 1);
             }
+            LISTING_COUNTS.write_value(context, LISTING_COUNTS_KEY, &counts);
             self.request_recall_page(context, link);
         }
     }
@@ -238,7 +270,7 @@ impl Custody {
         verify_batch(context, link, edits, move |_, context, edits| {
             for edit in edits {
                 if edit.author() == context.peer_id()
-                    && context.roles.check_edit(&edit) >= Validity::Proposal
+                    && is_recallable(context.roles.check_edit(&edit))
                     && context.catalog.is_accepting_writes()
                     && !matches!(context.reader.get_edit(&edit.id()), Ok(Some(_)))
                 {

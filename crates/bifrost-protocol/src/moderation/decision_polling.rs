@@ -2,11 +2,11 @@
 //!
 //! Only members replicate decisions, so a guest keeps offering the ids of its rejected edits to a
 //! member neighbor, which answers with the acceptances that it holds. It also asks for any decision on
-//! its outranked pending edits, which a review queue can still have.
+//! its outranked pending edits, which a review queue can still have, and on those that it has recovered.
 
 use std::collections::BTreeSet;
 
-use bifrost_record::{EditId, RecordId, VerifiedEdit, decode, encode};
+use bifrost_record::{EditId, EndorsementKind, RecordId, VerifiedEdit, decode, encode};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -38,12 +38,13 @@ fn list_outranked_rows(context: &Context, first_id: &[u8], limit: usize) -> Vec<
     rows
 }
 
-/// Returns the change id of the own edit `id`, unless it is decided or the winner builds on it.
-fn find_undecided_change(context: &Context, id: &EditId) -> Option<EditId> {
+/// Returns the change id of the own edit `id`, unless it is decided, or the winner builds on it and
+/// no decision can have been lost with a disk.
+fn find_undecided_change(context: &Context, id: &EditId, is_recovered: bool) -> Option<EditId> {
     let edit = context.reader.get_edit(id).ok()??;
     (edit.author() == context.peer_id()
         && !is_decided(context, &edit)
-        && !context.is_change_applied(&edit))
+        && (is_recovered || !context.is_change_applied(&edit)))
     .then(|| edit.get_change_id())
 }
 
@@ -58,10 +59,11 @@ fn sample_outranked_ids(context: &mut Context) -> Vec<IdPrefix64> {
     ));
     let mut ids = BTreeSet::new();
     for (key, value) in BTreeSet::from_iter(rows) {
-        let is_recent = decode(&value)
-            .is_ok_and(|unix_ms| context.unix_ms.abs_diff(unix_ms) < OFFER_LIFETIME_MS);
+        let (unix_ms, is_recovered) =
+            decode(&value).unwrap_or_else(|_| (decode(&value).unwrap_or(0), false));
+        let is_recent = context.unix_ms.abs_diff(unix_ms) < OFFER_LIFETIME_MS;
         let id = key[1..].try_into().map(RecordId).unwrap_or_default();
-        match find_undecided_change(context, &id).filter(|_| is_recent) {
+        match find_undecided_change(context, &id, is_recovered).filter(|_| is_recent) {
             Some(change_id) => drop(ids.insert(shorten_id(&change_id))),
             None => context.write_metadata(Table::Review, &key, None),
         }
@@ -73,10 +75,23 @@ impl Moderation {
     /// Polls for the edit `id`, whose offer has ended, if it is a guest's own and undecided.
     pub(super) fn track_outranked_edit(&mut self, context: &mut Context, id: &EditId) {
         if !context.roles.is_member(&context.peer_id())
-            && find_undecided_change(context, id).is_some()
+            && find_undecided_change(context, id, false).is_some()
         {
             let key = make_review_key(OUTRANKED_PREFIX, &id.0);
             context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
+            self.restart_polling(context);
+        }
+    }
+
+    /// Polls for the own `edit`, which a neighbor has returned, if a guest's review may have decided it.
+    pub(crate) fn track_recovered_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        if !context.roles.is_member(&context.peer_id())
+            && (edit.endorsement.as_ref())
+                .is_none_or(|signed| signed.payload.kind == EndorsementKind::Review)
+            && !is_decided(context, edit)
+        {
+            let key = make_review_key(OUTRANKED_PREFIX, &edit.id().0);
+            context.write_metadata(Table::Review, &key, Some(encode(&(context.unix_ms, true))));
             self.restart_polling(context);
         }
     }

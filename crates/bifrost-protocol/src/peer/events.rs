@@ -77,7 +77,10 @@ impl Peer {
                     .record_allowance_size(context, &edit, packed_bytes)
             }
 
-            PeerEvent::OwnEditRecovered(edit) => self.authoring.recover_entry(context, &edit),
+            PeerEvent::OwnEditRecovered(edit) => {
+                self.authoring.recover_entry(context, &edit);
+                self.moderation.track_recovered_edit(context, &edit);
+            }
             PeerEvent::OwnWinnersRecovered => self.authoring.track_recovered_winners(context),
             PeerEvent::OwnEditRecalled(edit) => self.authoring.track_recalled_edit(context, &edit),
             PeerEvent::AuthoringTableDamaged => self.authoring.recover_corrupt_entries(context),

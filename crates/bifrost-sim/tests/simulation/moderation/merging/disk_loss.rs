@@ -4,13 +4,13 @@ use super::*;
 
 const AUTHOR: usize = 2;
 
-pub(super) fn start_with_disk_markers(seed: u64) -> Simulation {
+fn start_with_disk_markers(seed: u64) -> Simulation {
     let mut config = SimulationConfig::with_roles(seed, 2, 8, 0).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
     start_community(config)
 }
 
-pub(super) fn replace_authors_disk(simulation: &mut Simulation) {
+fn replace_authors_disk(simulation: &mut Simulation) {
     simulation.wipe(AUTHOR);
     simulation.start(AUTHOR);
     simulation.run_for(seconds(300));
@@ -102,6 +102,16 @@ fn unendorsed_conflict_and_rejected_proposal_are_listed_after_a_disk_loss() {
 
 #[test]
 fn losing_edit_is_listed_after_many_reconnections_of_other_neighbors() {
+    check_recall_after_restarts(&[0, 1, 6, 7, 8, 9].repeat(20));
+}
+
+#[test]
+fn losing_edit_is_listed_after_many_restarts_of_its_author() {
+    check_recall_after_restarts(&[AUTHOR; 20]);
+}
+
+/// Restarts the peers `restarted_indexes` before the holders of a losing edit return.
+fn check_recall_after_restarts(restarted_indexes: &[usize]) {
     let mut simulation = start_with_disk_markers(5);
     let (holders, others) = ([3, 4, 5], [0, 1, 6, 7, 8, 9]);
     simulation.partition(&[vec![AUTHOR, 3, 4, 5], others.to_vec()]);
@@ -113,7 +123,7 @@ fn losing_edit_is_listed_after_many_reconnections_of_other_neighbors() {
     }
     simulation.heal();
     replace_authors_disk(&mut simulation);
-    for index in others.repeat(20) {
+    for &index in restarted_indexes {
         simulation.stop(index);
         simulation.start(index);
         simulation.run_for(seconds(20));
@@ -129,7 +139,7 @@ fn losing_edit_is_listed_after_many_reconnections_of_other_neighbors() {
 }
 
 /// Returns how many of 100 edits are listed if they lose after a disk loss at `age_seconds`.
-pub(super) fn count_later_conflicts(age_seconds: i64) -> usize {
+fn count_later_conflicts(age_seconds: i64) -> usize {
     let mut simulation = start_with_disk_markers(4);
     simulation.partition(&[(0..9).collect(), vec![9]]);
     simulation.run_for(seconds(60));
@@ -178,4 +188,47 @@ fn conflict_with_another_authors_undone_equal_change_outlasts_a_disk_loss() {
         list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
         [edit.id()]
     );
+}
+
+#[test]
+fn all_old_edits_that_lose_after_a_disk_loss_are_listed() {
+    assert_eq!(count_later_conflicts(8 * 86_400), 100);
+}
+
+#[test]
+fn revoked_edit_is_listed_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(5);
+    let edit = set_title(&mut simulation, AUTHOR, "Spam");
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    let list_revoked_ids =
+        |simulation: &Simulation| list_own_ids(simulation, AUTHOR, EditFilter::Revoked);
+    assert_eq!(list_revoked_ids(&simulation), [edit.id()]);
+    replace_authors_disk(&mut simulation);
+    assert!(simulation.get_peer(AUTHOR).is_ready());
+    assert_eq!(list_revoked_ids(&simulation), [edit.id()]);
+    assert_eq!(get_title(&simulation, AUTHOR, 0), "Video 0");
+    assert!(!simulation.get_peer(AUTHOR).has_queued_edits());
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+}
+
+#[test]
+fn guest_learns_its_review_decisions_again_after_a_disk_loss() {
+    let mut config = SimulationConfig::with_roles(6, 1, 4, 4).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let (mut simulation, guest) = (start_community(config), 5);
+    block_allowance(&mut simulation);
+    let edits = [("first", false), ("second", true), ("third", true)].map(|(tag, is_accepted)| {
+        let edit = add_tag(&mut simulation, guest, tag);
+        simulation.run_for(seconds(60));
+        (simulation.call(0, |peer| peer.decide_review(&edit.id(), is_accepted, ""))).unwrap();
+        simulation.run_for(seconds(60));
+        edit
+    });
+    let expected = edits.each_ref().map(|edit| get_report(&simulation, edit));
+    assert!(expected.iter().all(|report| report.decision.is_some()));
+    simulation.wipe(guest);
+    simulation.start(guest);
+    simulation.run_for(seconds(300));
+    assert_eq!(edits.map(|edit| get_report(&simulation, &edit)), expected);
 }

@@ -139,3 +139,45 @@ fn undo_of_one_of_two_additions_is_no_conflict() {
     assert_eq!(get_title(&simulation, 0, 0), "Restored Video 0 remake");
     assert_eq!(get_outcome(&simulation, &undo), Outcome::Included);
 }
+
+#[test]
+fn old_conflict_ends_after_an_equal_change_that_a_successor_extended() {
+    for is_absent in [false, true] {
+        let mut simulation = start_partition(2);
+        let edit = set_title(&mut simulation, AUTHOR, "Left");
+        set_title(&mut simulation, 6, "Right");
+        heal_partition(&mut simulation);
+        extend_branch(&mut simulation, 6, 20);
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+        if is_absent {
+            simulation.stop(AUTHOR);
+        }
+        for title in ["Left", "Left and more"] {
+            set_title(&mut simulation, 6, title);
+        }
+        if is_absent {
+            simulation.start(AUTHOR);
+            simulation.run_for(seconds(60));
+        }
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    }
+}
+
+#[test]
+fn conflict_of_an_accepted_edit_ends_with_the_undo_of_its_cause() {
+    let mut simulation = start_partition(3);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.synopsis += " Mine.";
+        body.tags.push("noir".to_owned());
+    });
+    change_body(&mut simulation, 3, |body| body.tags.truncate(2));
+    submit_fix(&mut simulation, 1, 0, "Fixed", true);
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    for _ in 0..2 {
+        let id = roll_back_peer(&mut simulation, 3);
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+        undo_rollback(&mut simulation, &id);
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+    }
+}

@@ -12,7 +12,7 @@ fn has_status_event(simulation: &Simulation, id: &EditId) -> bool {
 }
 
 /// Returns whether an imported edit gets an event when it is replaced after `successor_count` other edits.
-pub(super) fn is_replaced_import_reported(successor_count: usize) -> bool {
+fn is_replaced_import_reported(successor_count: usize) -> bool {
     let mut simulation = start_with_guest(4);
     import_title(&mut simulation, "Imported");
     let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
@@ -25,7 +25,7 @@ pub(super) fn is_replaced_import_reported(successor_count: usize) -> bool {
 
 #[test]
 fn replacement_of_an_imported_edit_is_reported() {
-    assert!([0, 3].into_iter().all(is_replaced_import_reported));
+    assert!([0, 3, 12].into_iter().all(is_replaced_import_reported));
 }
 
 #[test]
@@ -110,4 +110,24 @@ fn reinstated_import_that_cites_a_revoked_fix_is_reapplied() {
     roll_back_peer(&mut simulation, 1);
     undo_rollback(&mut simulation, &id);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
+
+#[test]
+fn revocation_of_a_superseded_import_is_listed_and_reported() {
+    let mut simulation = start_with_guest(5);
+    import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    extend_branch(&mut simulation, 1, 3);
+    simulation.take_observations();
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Revoked);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Revoked),
+        [edit.id()]
+    );
+    assert!(has_status_event(&simulation, &edit.id()));
+    simulation.take_observations();
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    assert!(has_status_event(&simulation, &edit.id()));
 }

@@ -194,7 +194,7 @@ fn revocation_of_a_rejected_proposal_is_reported() {
 }
 
 /// Returns an imported edit that has lost, before its examination.
-pub(super) fn create_losing_import() -> (Simulation, VerifiedEdit) {
+fn create_losing_import() -> (Simulation, VerifiedEdit) {
     let mut simulation = start_with_guest(22);
     let base = add_tag(&mut simulation, 1, "noir");
     super::super::outcomes::import_title(&mut simulation, "Imported");
@@ -208,5 +208,27 @@ pub(super) fn create_losing_import() -> (Simulation, VerifiedEdit) {
 #[test]
 fn imported_edit_waits_until_its_loss_is_examined() {
     let (simulation, edit) = create_losing_import();
-    assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+    assert_listed_outcome(&simulation, &edit, Outcome::Waiting);
+}
+
+#[test]
+fn imported_edit_that_lost_during_an_absence_is_listed_while_it_waits() {
+    let mut config = SimulationConfig::with_roles(23, 1, 3, 1).with_catalog(1);
+    config.timing.job = Duration::from_millis(200);
+    let mut simulation = start_community(config);
+    let base = add_tag(&mut simulation, 1, "noir");
+    super::super::outcomes::import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    simulation.stop(AUTHOR);
+    let winner = super::super::outcomes::sign_chain(&simulation, base.clone(), 5, &base.body);
+    (simulation.call(1, |peer| peer.submit_foreign_edit(Edit::clone(&winner)))).unwrap();
+    simulation.run_for(seconds(5));
+    simulation.start(AUTHOR);
+    simulation.wait_until(seconds(60), "the winner", |simulation| {
+        simulation.is_showing(AUTHOR, &winner)
+    });
+    for _ in 0..200 {
+        assert_listed_outcome(&simulation, &edit, Outcome::Waiting);
+        simulation.run_for(Duration::from_millis(50));
+    }
 }

@@ -1,0 +1,39 @@
+//! Finds the imported edits that have no [`Entry`], because they have never lost.
+
+use std::ops::ControlFlow;
+
+use bifrost_record::{Authority, PeerId, VideoKey};
+
+use super::ancestry::MAX_ANCESTOR_COUNT;
+use super::table::Entry;
+use crate::store::{StoreError, StoreReader};
+
+/// Returns an unstored entry for each edit of `author` in the video `key` that has none.
+pub(super) fn list_imported_edits(
+    reader: &dyn StoreReader,
+    author: PeerId,
+    key: VideoKey,
+) -> Result<Vec<Entry>, StoreError> {
+    let (mut entries, mut visited_count) = (Vec::new(), 0);
+    let result = reader.visit_versions(key, &mut |version| {
+        let header = &version.header.payload;
+        if (header.author, header.reapplication) == (author, None)
+            && header.authority != Authority::Unnamed
+        {
+            entries.push(Entry::new(key, version.rank));
+        }
+        visited_count += 1;
+        match visited_count < MAX_ANCESTOR_COUNT {
+            true => ControlFlow::Continue(()),
+            false => ControlFlow::Break(()),
+        }
+    });
+    // A corrupt version hides only the later ones of its video.
+    if !matches!(result, Err(StoreError::Corrupt(_))) {
+        result?;
+    }
+    entries.sort_by_key(|entry| entry.rank);
+    entries.dedup_by_key(|entry| entry.rank);
+    entries.retain(|entry| Entry::read(reader, key, &entry.rank.id) == Ok(None));
+    Ok(entries)
+}
