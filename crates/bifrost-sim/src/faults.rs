@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use bifrost_trace::network::Partition;
 
+use bifrost_protocol::store::{Store, Table, Write};
+
 use crate::Simulation;
 use crate::network::AddressFilter;
 use crate::node::Node;
@@ -63,6 +65,19 @@ impl Simulation {
     /// While the disk is full, no write becomes durable. This holds across restarts.
     pub fn set_disk_full(&mut self, index: usize, is_full: bool) {
         self.change_node(index, |node| node.is_disk_full = is_full);
+    }
+
+    /// Fills the disk, and stages writes until the store refuses more.
+    pub fn saturate_store(&mut self, index: usize) {
+        self.set_disk_full(index, true);
+        let mut store = self.get_store(index).clone();
+        while store.is_accepting_writes() {
+            store.write(Write::Metadata {
+                table: Table::Upgrade,
+                key: vec![0],
+                value: None,
+            });
+        }
     }
 
     /// Sets the error of the peer's wall clock, with immediate effect.

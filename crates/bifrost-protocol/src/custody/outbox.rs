@@ -39,6 +39,8 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 /// The least pause after a refusal.
 const MIN_REFUSAL_PAUSE: Duration = Duration::from_millis(50);
+/// Consecutive refusals double a shorter pause up to this, because a full disk can refuse for days.
+const MAX_REFUSAL_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a neighbor that missed a timeout is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// The pause before the ids of a deferred batch are sent again.
@@ -325,6 +327,7 @@ impl Custody {
         if let Some(state) = self.get_custody_link(context, link) {
             state.outbound.demoted_until = Instant(0);
             state.outbound.deferred_since = None;
+            state.outbound.refusal_count = 0;
         }
         if is_needed && let Some(batch) = self.outbox.batches.get_mut(&number) {
             batch.custodians.push(request.peer);
@@ -347,7 +350,8 @@ impl Custody {
         };
         context.metrics.add("custody_requests", "refused", 1);
         let pause = Duration::from_millis(retry_after_ms.into());
-        let refused_until = context.now + pause.clamp(MIN_REFUSAL_PAUSE, MAX_TIMEOUT);
+        let now = context.now;
+        let refused_until = now + pause.clamp(MIN_REFUSAL_PAUSE, MAX_TIMEOUT);
         if pause >= ATTACK_PAUSE
             && !request.is_endorsed
             && context.roles.is_member(&request.peer)
@@ -359,7 +363,14 @@ impl Custody {
                 state.outbound.unendorsed_refused_until = refused_until;
             }
         } else if let Some(state) = self.get_custody_link(context, link) {
-            state.outbound.refused_until = refused_until;
+            let state = &mut state.outbound;
+            // The refusals of concurrent requests count once.
+            if state.refused_until <= now {
+                state.refusal_count = state.refusal_count.saturating_add(1);
+            }
+            let backoff = Backoff::new(MIN_REFUSAL_PAUSE, MAX_REFUSAL_BACKOFF);
+            let delay = backoff.compute_delay(state.refusal_count.saturating_sub(1));
+            state.refused_until = refused_until.max(now + delay);
         }
         self.schedule_dispatch(context);
     }

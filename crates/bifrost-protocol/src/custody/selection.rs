@@ -26,6 +26,8 @@ pub(super) struct CandidateState {
     pub refused_until: Instant,
     /// The same, for an edit without an endorsement.
     pub unendorsed_refused_until: Instant,
+    /// The pauses that it has demanded since its last acknowledgement.
+    pub refusal_count: u32,
     /// The neighbor missed a timeout, and is asked last before this time.
     pub demoted_until: Instant,
     /// The neighbor is downloading imported edits. From this time on, it gets no bulk request for

@@ -131,6 +131,23 @@ fn no_peer_reports_an_edit_before_its_fsync() {
 }
 
 #[test]
+fn custodian_with_a_full_disk_is_asked_at_a_falling_rate() {
+    let mut simulation = start_simulation(SimulationConfig::with_members(2, 4));
+    simulation.saturate_store(2);
+    let edits = Vec::from_iter((0..20).map(|video| submit_edit(&mut simulation, 1, video)));
+    simulation.run_for(Duration::from_secs(30));
+    let earlier_count = simulation.get_counter(2, "custody_edits", "refused");
+    assert!(earlier_count > 0);
+    simulation.run_for(Duration::from_secs(60));
+    let refused_count = simulation.get_counter(2, "custody_edits", "refused") - earlier_count;
+    assert!(refused_count <= 60 * edits.len() as u64, "{refused_count}");
+    simulation.set_disk_full(2, false);
+    for edit in &edits {
+        wait_until_saved(&mut simulation, 2 * SHORT_TIMEOUT, 1, edit);
+    }
+}
+
+#[test]
 fn silent_custodians_are_replaced() {
     let mut simulation = start_simulation(SimulationConfig::with_members(3, 8));
     let first_edit = submit_edit(&mut simulation, 1, 0);

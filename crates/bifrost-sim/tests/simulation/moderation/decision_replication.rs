@@ -383,20 +383,12 @@ fn member_stores_the_rejection_that_arrived_while_its_store_refused_writes() {
     let (mut simulation, edit) = start_with_pending_edit(2, seconds(30));
     simulation.start(5);
     simulation.run_for(seconds(60));
-    simulation.set_disk_full(5, true);
-    let mut store = simulation.get_store(5).clone();
-    while store.is_accepting_writes() {
-        store.write(Write::Metadata {
-            table: Table::Upgrade,
-            key: vec![0],
-            value: None,
-        });
-    }
+    simulation.saturate_store(5);
     decide_review(&mut simulation, MODERATOR, &edit, false).unwrap();
     simulation.set_disk_full(5, false);
     submit_edit(&mut simulation, 2, 1, "Later");
     simulation.run_for(seconds(60));
-    assert!(store.is_accepting_writes());
+    assert!(simulation.get_store(5).is_accepting_writes());
     let decision = simulation.get_peer(5).get_review_decision(&edit.id());
     assert!(decision.unwrap().is_some());
 }
