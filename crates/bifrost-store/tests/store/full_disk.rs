@@ -172,20 +172,23 @@ fn store_of_format_4_opens_on_a_full_disk_and_is_upgraded_before_its_first_commi
             let mut model = Model::new(5, 50);
             model.commit_writes(&mut open_store(directory, u64::MAX), 100);
             let path = directory.join("format");
-            let mut bytes = std::fs::read(&path).unwrap();
-            bytes.truncate(bytes.len() / 2 - 4);
-            bytes[0] = 4;
-            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-            std::fs::write(&path, bytes.repeat(2)).unwrap();
-            let marker = bifrost_store::read_disk_marker(directory);
+            // A build of format 5 must refuse the store too, once this one has written to it.
+            for version in [4, 5] {
+                let mut bytes = std::fs::read(&path).unwrap();
+                bytes.truncate(bytes.len() / 2 - 4);
+                bytes[0] = version;
+                bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+                std::fs::write(&path, bytes.repeat(2)).unwrap();
+                let marker = bifrost_store::read_disk_marker(directory);
 
-            limit_file_size(Some(0));
-            let mut opened = open_store(directory, u64::MAX);
-            model.assert_durable_reads(&opened);
-            limit_file_size(None);
-            model.commit_writes(&mut opened, 1);
-            assert_eq!(std::fs::read(&path).unwrap()[0], 6);
-            assert_eq!(bifrost_store::read_disk_marker(directory), marker);
+                limit_file_size(Some(0));
+                let mut opened = open_store(directory, u64::MAX);
+                model.assert_durable_reads(&opened);
+                limit_file_size(None);
+                model.commit_writes(&mut opened, 1);
+                assert_eq!(std::fs::read(&path).unwrap()[0], 6);
+                assert_eq!(bifrost_store::read_disk_marker(directory), marker);
+            }
         },
     );
 }

@@ -183,6 +183,28 @@ fn form_keeps_a_protection_that_appears_meanwhile() -> Result<()> {
 }
 
 #[test]
+fn reloaded_form_keeps_a_protection_that_appeared_meanwhile() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let route = format!("/videos/{}", "7e".repeat(20));
+            let path = format!("/v1{route}");
+            let browser = scenario.show_route(MODERATOR, &format!("{route}/edit"))?;
+            browser.type_text("title", "Mine")?;
+            let body = json!({ "title": "Theirs", "protect": true });
+            scenario.call_api(MODERATOR, "PUT", &path, Some(body))?;
+            browser.reload_page()?;
+            browser.press_control("Reapply")?;
+            scenario.wait_for_heading("Your edit")?;
+            let winner = scenario.call_api(MODERATOR, "GET", &path, None)?;
+            assert_eq!(winner["title"], "Mine");
+            assert_eq!(winner["protected"], true);
+            Ok(())
+        }],
+    )
+}
+
+#[test]
 fn moderators_form_without_a_real_change_publishes_no_fix() -> Result<()> {
     run_scenario(
         ROLES,

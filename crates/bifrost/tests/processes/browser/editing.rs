@@ -29,6 +29,48 @@ fn author_keeps_drafts_and_resolves_conflicts() -> Result<()> {
     )
 }
 
+#[test]
+fn form_resolves_a_correction_together_with_the_edit_that_it_corrects() -> Result<()> {
+    run_scenario(
+        &[(Role::Moderator, 1), (Role::Member, 4)],
+        &[|scenario| {
+            const FINAL_SYNOPSIS: &str = "A soldier boards. The end.";
+            scenario.patch_video(OTHER, 0, json!({ "synopsis": "A man boards." }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["synopsis"] == "A man boards.")?;
+            let emulator = scenario.cluster.get_emulator();
+            emulator.set_partition(&[vec![AUTHOR], vec![0, 2, 3, 4]], false);
+            let route = scenario.get_video_route(0);
+            let patch_in_partition = |synopsis| {
+                let body = json!({ "synopsis": synopsis, "tags": ["war"] });
+                let path = format!("/v1{route}?local=true&timeout_ms=0");
+                scenario.call_api(AUTHOR, "PATCH", &path, Some(body))
+            };
+            patch_in_partition("A soldier boards. Teh end.")?;
+            let correction = patch_in_partition(FINAL_SYNOPSIS)?;
+            scenario.patch_video(OTHER, 0, json!({ "synopsis": "A doctor boards." }))?;
+            for title in ["Second", "Third"] {
+                scenario.patch_video(OTHER, 0, json!({ "title": title }))?;
+            }
+            emulator.heal_partition();
+            let id = correction["edit_id"].as_str().unwrap();
+            retry_until_ok(|| {
+                let status = scenario.call_api(AUTHOR, "GET", &format!("/v1/edits/{id}"), None)?;
+                ensure!(status["outcome"] == "conflict", "{status}");
+                Ok(())
+            })?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["title"] == "Third")?;
+            let browser = scenario.show_route(AUTHOR, &format!("{route}/edit?resolve={id}"))?;
+            browser.press_control("Reapply")?;
+            scenario.wait_for_heading("Your edit")?;
+            let winner = scenario.call_api(AUTHOR, "GET", &format!("/v1{route}"), None)?;
+            assert_eq!(winner["title"], "Third");
+            assert_eq!(winner["synopsis"], FINAL_SYNOPSIS);
+            assert_eq!(winner["tags"], json!(["war"]));
+            Ok(())
+        }],
+    )
+}
+
 fn check_draft_after_reload(scenario: &Scenario) -> Result<()> {
     let browser = scenario.show_route(AUTHOR, &format!("{}/edit", scenario.get_video_route(0)))?;
     browser.replace_text("title", "Drafted")?;

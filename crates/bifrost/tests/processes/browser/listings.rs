@@ -43,6 +43,33 @@ fn watchlist_lists_only_edits_after_a_rolled_back_seen_version() -> Result<()> {
 }
 
 #[test]
+fn watchlist_lists_only_edits_after_a_seen_restoration() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(OTHER, 0, json!({ "title": "Spam" }))?;
+            for peer in [MODERATOR, AUTHOR] {
+                scenario.wait_for_winner(peer, 0, |winner| winner["title"] == "Spam")?;
+            }
+            scenario.run_command(
+                MODERATOR,
+                &["rollback", scenario.cluster.get_peer_id(OTHER)],
+            )?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["title"] != "Spam")?;
+            let path = format!("/v1/watchlist/{}", scenario.seeds[0].video);
+            scenario.call_api(AUTHOR, "PUT", &path, None)?;
+            let change = json!({ "tags": ["sea"], "summary": "After the visit" });
+            scenario.patch_video(AUTHOR, 0, change)?;
+            let text = scenario
+                .show_route(AUTHOR, "/watchlist")?
+                .wait_for_text("After the visit")?;
+            ensure!(!text.contains("Imported"), "{text}");
+            Ok(())
+        }],
+    )
+}
+
+#[test]
 fn repeated_search_shows_current_results() -> Result<()> {
     run_scenario(
         ROLES,

@@ -18,6 +18,44 @@ fn large_rollback_is_previewed_confirmed_and_undone() -> Result<()> {
     run_scenario(&roles, &[publish_spam, confirm_rollback, undo_rollback])
 }
 
+#[test]
+fn rollback_of_a_moderator_previews_returning_spam_and_stays_in_the_log() -> Result<()> {
+    run_scenario(
+        &[(Role::Moderator, 2), (Role::Member, 3)],
+        &[|scenario| {
+            let (moderator, vandal) = (1, 2);
+            let [moderator_id, vandal_id] =
+                [moderator, vandal].map(|peer| scenario.cluster.get_peer_id(peer));
+            let path = format!("/v1/videos/{}", "7e".repeat(20));
+            scenario.call_api(vandal, "PUT", &path, Some(json!({ "title": "Casino" })))?;
+            for peer in [OWNER, moderator] {
+                retry_until_ok(|| scenario.call_api(peer, "GET", &path, None))?;
+            }
+            let output = scenario.run_command(moderator, &["rollback", vandal_id])?;
+            ensure!(output.status.success(), "{output:?}");
+            retry_until_ok(|| {
+                let status = scenario.call_api(OWNER, "GET", "/v1/status", None)?;
+                ensure!(status["video_count"] == scenario.seeds.len(), "{status}");
+                Ok(())
+            })?;
+            let browser =
+                scenario.show_route(OWNER, &format!("/rollback?targets={moderator_id}"))?;
+            browser.press_control("Preview")?;
+            let text = browser.wait_for_text("1 description would change")?;
+            ensure!(
+                text.contains("Casino") && text.contains("will return"),
+                "{text}"
+            );
+            browser.press_control("Roll back")?;
+            browser.wait_for_text("The rollback is signed")?;
+            scenario
+                .show_route(OWNER, "/log")?
+                .wait_for_text("revoked by the owner")
+                .map(drop)
+        }],
+    )
+}
+
 fn wait_for_video_count(scenario: &Scenario, imported_count: usize) -> Result<()> {
     retry_until_ok(|| {
         for peer in [OWNER, MEMBER] {
