@@ -250,6 +250,15 @@ fn corrupt_row_does_not_keep_the_other_rows_of_its_batch_from_custody() {
 
 #[test]
 fn corrupt_winner_that_is_revoked_is_removed() {
+    check_revocation_of_corrupt_winner(true);
+}
+
+#[test]
+fn corrupt_winner_that_is_revoked_is_removed_without_a_restart() {
+    check_revocation_of_corrupt_winner(false);
+}
+
+fn check_revocation_of_corrupt_winner(should_restart: bool) {
     let owner = TestNode::create(None, LOOPBACK, |_| {});
     let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
     let edit = owner.submit_edit(1);
@@ -263,9 +272,6 @@ fn corrupt_winner_that_is_revoked_is_removed() {
         has_winner() && guest.call(|peer| peer.is_ready())
     });
     let (file, offset) = find_signature(&guest, &edit);
-    let directory = stop_node(guest);
-    fs::remove_file(directory.path().join("store/wal")).unwrap();
-    file.write_all_at(&[0; 32], offset).unwrap();
     let membership = bifrost_node::load(owner.directory.path()).unwrap();
     let revocation = Revocation {
         issuer: edit.author(),
@@ -283,10 +289,19 @@ fn corrupt_winner_that_is_revoked_is_removed() {
         .identity
         .sign(&membership.ticket.charter.community_id(), revocation);
     let record = AuthorityRecord::Revocation(signed.unwrap().into_signed());
-    owner
-        .call(|peer| peer.submit_authority_record(record))
-        .unwrap();
-    let guest = start_node(directory);
+    let corrupt_and_revoke = || {
+        file.write_all_at(&[0; 32], offset).unwrap();
+        (owner.call(|peer| peer.submit_authority_record(record))).unwrap();
+    };
+    let guest = if should_restart {
+        let directory = stop_node(guest);
+        fs::remove_file(directory.path().join("store/wal")).unwrap();
+        corrupt_and_revoke();
+        start_node(directory)
+    } else {
+        corrupt_and_revoke();
+        guest
+    };
     wait_until("the video has no winner", || {
         guest.handle.get_reader().try_get_winner(&edit.video()) == Ok(None)
     });

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_protocol::store::{StoreReader, Table};
 use bifrost_protocol::sync::SyncingCause;
 use bifrost_record::{EditId, Invite, Role};
 use bifrost_reputation::Transfer;
@@ -339,14 +338,6 @@ impl Scenario {
             config.sync.is_new_identity = false;
         });
         self.checker.record_disk_loss(&self.simulation, index);
-        let config = &self.simulation.scheduler.get_node(index).config;
-        // A seeded catalog from before the first start has no stored marker that could differ.
-        let store = self.simulation.get_store(index);
-        let lacks_marker = store.get_metadata(Table::Sync, b"disk_marker") == Ok(None)
-            && store.get_fingerprint(0, 0).count > 0;
-        if kept_marker.is_some() || config.sync.disk_marker.is_none() || lacks_marker {
-            self.checker.record_unmarked_loss(index);
-        }
     }
 
     fn record_transfer(&mut self, downloader: usize) {

@@ -157,11 +157,6 @@ impl Checker {
         self.disk_loss_times[index] = Some(simulation.get_time());
     }
 
-    /// The disk marker of peer `index` does not show the disk loss that was just recorded.
-    pub(super) fn record_unmarked_loss(&mut self, index: usize) {
-        self.versions.record_unmarked_loss(index);
-    }
-
     /// Peer `index` is about to start.
     pub fn record_start(&mut self, simulation: &Simulation, index: usize) {
         self.versions.record_start(simulation, &self.ledger, index);

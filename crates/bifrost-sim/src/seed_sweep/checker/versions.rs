@@ -20,8 +20,6 @@ struct PeerHistory {
     start_time: Duration,
     /// Whether the peer has lost its disk, and has not been ready since.
     is_recovering: bool,
-    /// Whether its disk marker does not show its last disk loss.
-    has_unmarked_loss: bool,
     /// The last version shown since the disk was replaced.
     shown: BTreeMap<VideoId, Version>,
     /// The edits shown since then that the peer's role records have never invalidated.
@@ -92,13 +90,8 @@ impl VersionChecker {
     pub fn record_disk_loss(&mut self, index: usize) {
         (self.peers.iter_mut()).for_each(|peer| peer.recoverable.clear());
         self.peers[index].is_recovering = true;
-        self.peers[index].has_unmarked_loss = false;
         self.peers[index].shown.clear();
         self.peers[index].unrevoked_edits.clear();
-    }
-
-    pub fn record_unmarked_loss(&mut self, index: usize) {
-        self.peers[index].has_unmarked_loss = true;
     }
 
     pub fn record_override(&mut self, index: usize) {
@@ -244,9 +237,11 @@ impl VersionChecker {
             let min_rank = winners.iter().map(|winner| winner.rank).min();
             // A revocation can lower the rank, but only under a higher generation.
             let is_revoked = winners.iter().any(|winner| ledger.was_ever_revoked(winner));
-            // Known issue: only a peer that detects its loss fetches the generations of absent videos.
+            // Only a peer that detects its loss fetches the generations of absent videos. Without
+            // `disk_marker`, which every real peer has, it detects none.
+            let config = &simulation.scheduler.get_node(index).config;
             let is_absence_unknown =
-                is_revoked && version.copy.is_none() && self.peers[index].has_unmarked_loss;
+                is_revoked && version.copy.is_none() && config.sync.disk_marker.is_none();
             require!(
                 (version.is_at_least(&shown)
                     || is_absence_unknown

@@ -3,6 +3,7 @@
 use super::lost_changes::{isolate_peer, start_with_guest};
 use super::*;
 
+const AUTHOR: usize = 2;
 const GUEST: usize = 4;
 
 #[test]
@@ -77,4 +78,24 @@ fn absent_guests_edit_reaches_review_after_the_rollback_of_higher_spam() {
     roll_back_peer(&mut simulation, 1);
     simulation.run_for(seconds(120));
     assert_eq!(list_review_ids(&simulation), [edit.id()]);
+}
+
+#[test]
+fn rollback_merges_all_conflicts_of_a_video() {
+    let mut simulation = start_with_guest(3);
+    isolate_peer(&mut simulation, AUTHOR);
+    for index in 0..20 {
+        add_tag(&mut simulation, AUTHOR, &format!("tag{index}"));
+    }
+    let expected_tags = get_body(&simulation, AUTHOR).tags;
+    submit_fix(&mut simulation, 0, 0, "Fixed", false);
+    simulation.run_for(seconds(10));
+    change_body(&mut simulation, 1, |body| body.deleted = true);
+    heal_partition(&mut simulation);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict).len(),
+        20
+    );
+    roll_back_peer(&mut simulation, 1);
+    assert!(get_body(&simulation, 0).tags.ends_with(&expected_tags[2..]));
 }
