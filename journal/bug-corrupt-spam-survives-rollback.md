@@ -9,4 +9,4 @@
 **Fix.** The peer also asks for that edit by its id. With a trusted neighbor's copy, the revalidation removes it. That needs a neighbor
 whose history still has the edit.
 
-**Test.** `corrupt_winner_that_is_revoked_is_removed`.
+**Test.** `corrupt_winner_that_is_revoked_is_removed`, `corrupt_winner_that_is_revoked_is_removed_without_a_restart`.

@@ -8,4 +8,4 @@
 
 **Fix.** The store format is 6, so that build refuses the store.
 
-**Test.** `migration_from_format_3_indexes_principals_and_keeps_the_disk_marker` checks the version.
+**Test.** `store_of_format_4_opens_on_a_full_disk_and_is_upgraded_before_its_first_commit`, which also raises a store of format 5.

@@ -10,4 +10,4 @@
 form gets this text from the peer. One merge from the fork was rejected, because it would repeat changes that were reapplied and
 then replaced.
 
-**Test:** `resolving_consecutive_edits_in_any_order_gives_the_final_text`.
+**Test:** `resolving_consecutive_edits_in_any_order_gives_the_final_text`, `form_resolves_a_correction_together_with_the_edit_that_it_corrects`.

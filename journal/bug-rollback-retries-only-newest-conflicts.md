@@ -8,4 +8,4 @@
 
 **Fix.** The limit is 1,024 if the winner's rank has fallen.
 
-**Test.** `rollback_merges_a_conflict_below_many_newer_ones`.
+**Test.** `rollback_merges_a_conflict_below_many_newer_ones`, `rollback_merges_all_conflicts_of_a_video`.

@@ -10,5 +10,6 @@ unprotected description were wrong, and the manual omitted a limit of typo corre
 
 **Fix.** A merge checks the box if the winner became protected. A tag with a comma is quoted. The texts are corrected.
 
-**Test.** `form_keeps_a_protection_that_appears_meanwhile`, `tag_with_a_comma_can_be_extended`,
+**Test.** `form_keeps_a_protection_that_appears_meanwhile`, `reloaded_form_keeps_a_protection_that_appeared_meanwhile`,
+`tag_with_a_comma_can_be_extended`,
 `uploaders_page_shows_client_totals_without_partners`. The corrected texts have none.

@@ -8,4 +8,4 @@
 
 **Fix.** It stops at the common ancestor of the winner and the seen version.
 
-**Test.** `watchlist_lists_only_edits_after_a_rolled_back_seen_version`.
+**Test.** `watchlist_lists_only_edits_after_a_rolled_back_seen_version`, `watchlist_lists_only_edits_after_a_seen_restoration`.

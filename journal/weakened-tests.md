@@ -19,7 +19,7 @@ of them, judged each one. "Strict" below means the old rule, put back into the s
 | `5e20bfe` | A withheld edit reached all 25 peers in 400 ms; then 20 in 300 ms, and all 3 s later | The withholder's children need a batched announcement. With 8 seeds and 2 authors, 6 runs met the old limit, and all ended in 900 ms | All 1 s later |
 | `0bb85d0` | All 16 slow survivors became roots; then one at each site | A claim depends on the region's roots and on an estimate of the uplink. One of 6 seeds has 15 roots, also 5 minutes later; I did not trace which condition applies | One at each site, and at least 14 |
 | `bd2fed2` | Two relayed requests may cost 60 ms more work, and 20 ms more staleness | The old limit is the sender's quota, but the total includes the answers, on an honest link. They cost about 45 ms for a guest and for a member alike. I tried an eightfold base cost for these requests: the guest then met the old limit, and the member's total did not change, so I reverted it | 35 ms more work; the largest excess is 30 ms |
-| `63b802b` | After a disk loss, any revocation of a winner excused any fall | A revocation lowers the rank, and a generation needs a member's voucher. But the excuse also hid a bug: in seed 115 a wiped peer lost the generation of a removed description, which has since been fixed | A revocation excuses only a lower rank under a higher generation. The excuse for an unreachable member stays. So does that for a removed description after an undetected loss, which is an open bug: seeds 8001354 and 8003745 showed it |
+| `63b802b` | After a disk loss, any revocation of a winner excused any fall | A revocation lowers the rank, and a generation needs a member's voucher. But the excuse also hid a bug: in seed 115 a wiped peer lost the generation of a removed description, which has since been fixed | A revocation excuses only a lower rank under a higher generation. The excuse for an unreachable member stays. That for a removed description covers only a simulated peer without a disk marker |
 | `63b802b`, `3c15733` | `waiting` was true with any higher own edit, or any foreign acceptance | A reapplication does wait for a higher own edit that needs an endorsement. Strict, seeds 0..4600 pass, so that is rare | A proposal or a rejected edit is no excuse, and neither is an acceptance |
 | `3c15733`, `ff85236` | Any own edit, and a later edit of the same parent, excused a missing word | Strict, seeds 1815 and 3032 fail. In the first, a guest's pending deletion follows its own edit; I did not trace the second | The excuse for an edit of the same parent is gone. An own edit counts if it is not revoked, or was ever valid |
 
@@ -42,3 +42,48 @@ of them, judged each one. "Strict" below means the old rule, put back into the s
 | `4288227` | After the start of a rollback, a peer may fall below a guest's edit | A peer that holds only the ring's endorsement must hide the edit, and the history does not show which one it holds. The sweep's `NoRankRegression` checks each copy with its endorsement |
 | `0952733` | The audit compares only versions shown before its final reads, and retries an unlisted `waiting` edit | A later reapplication outranks a winner that was read earlier. An edit that stays unlisted still fails the run. A short gap is covered by `replaced_change_that_waits_for_history_is_reported` |
 | `fcf5631` | The catch-up time omits a video whose first observation is of a later edit | Its version at readiness is unknown. The old figure counted it as stale, and the new one as current, so it can be too low. No check depends on it |
+
+# Changes from `d705d4c` to `21f1612`
+
+A third model, which wrote none of them, read every removed or changed line of the tests and checkers, in the whole range and commit by commit.
+It agrees with the last table above: those three checks stay weaker than their first versions. Counts are for seeds 0..3000 of `21f1612`, which all pass.
+
+## Weaker without need, and restored
+
+| Change | Test or check | Now |
+|---|---|---|
+| `631fe23` | `rollback_merges_all_conflicts_of_a_video` became a test with one mergeable conflict instead of 20 | Both exist, and pass |
+| `4ff3fb9` | `corrupt_winner_that_is_revoked_is_removed` restarted its peer after the damage | It runs with and without a restart |
+| `fa7a79b`, `6ceda32` | The sweep excused a lost generation of a removed description after any restore with a missing or unchanged marker | Only for a peer that has no marker in its configuration, which no real peer lacks. Without that excuse, seeds 3237 and 8001354 of `a20cb53` fail |
+
+## Weaker, because the product is
+
+| Change | Test or check | Reason |
+|---|---|---|
+| `d159547` | Restarted peers must stay `syncing` for 40 s, not 240 s, while the holders of an edit are absent | The wait was cut from 5 minutes to 45 s |
+| `d159547` | `random_pages_have_every_item_once_after_rollbacks_and_undos` sorted a history before the comparison | The order depended on the [length of the pages](bug-history-order-depends-on-page-length.md) |
+| `8f86efa` | An author that lost its disk lists a losing edit as a conflict, instead of reapplying it | It cannot know whether a successor undid the change |
+| `98916da`, `30d53b5` | A wiped owner among guests needs `assume-current`, in one test and in the sweep | A stale guest must not make it ready. The sweep uses this 7 times, of 500 overrides |
+| `89eabfe`, `a81dbf5` | `GenerationHasCause` accepts a guest's generation during a recovery, or after 45 s without a member | These are the documented rules, and another peer must hold that generation. The first was used 4 times, and the second never |
+
+## The old rule was wrong, and the replacement stays
+
+| Change | Test or check | Evidence |
+|---|---|---|
+| `c2a6f33` | A simulated crash keeps only whole iterations of writes | The store now commits them atomically |
+| `f5cb4a1` | Simulated streams keep their window after a random loss | The three constants equal those of the transport |
+| `89eabfe` | A wiped owner always has a disk marker | Every real peer has one |
+| `508bac9`, `2c0bc15` | Supplements and rejections skip the rule for commands | No user orders them. Each has its own rule, which bounds what it covers; 175 supplements were checked |
+| `ef73abd`, `631fe23` | Overlapping pending edits and adjacent replacements conflict | One exact result for another. The old ones dropped a change, or mixed two |
+| `1b986ac` | A test gives its second disk another random seed | The fixture seeds by key, so both disks drew the same ids. A real peer seeds from the operating system |
+| `e9fa6c6` | The test of seed 2612 was deleted | The seed passes, but its run changes with the protocol |
+| `6e440de` | The transport's test of the largest datagram was replaced | The limit moved to the protocol, which has an exact test |
+
+## Fixes that no test had been seen to detect
+
+Each of the 28 browser tests in `drafts.rs`, `listings.rs` and `stale_dialogs.rs` ran with its fix reverted. So did the tests of revoked records in the
+log, of a reloaded search page, and of store format 6. All failed, except for these gaps, which now have tests that fail without the fix:
+
+- `form_keeps_a_protection_that_appears_meanwhile` passed, because a later fix also covers it. Only a reloaded form needs the first one.
+- No browser test covered the form for consecutive conflicts, the preview and the log of a moderator's rollback, or a seen restoration in the watchlist.
+- No test required that a store of format 5 becomes format 6.
