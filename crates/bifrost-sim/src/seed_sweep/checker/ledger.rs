@@ -20,6 +20,8 @@ pub struct Disk {
     pub oracle: Rc<Oracle>,
     /// The oracle before the last call of [`Ledger::read_disks`].
     pub previous_oracle: Rc<Oracle>,
+    /// The roles after each write of a role record that the last call found.
+    pub interim_oracles: Vec<Rc<Oracle>>,
     log_length: usize,
     pub copies: BTreeMap<VideoId, Vec<Rc<EditCopy>>>,
     /// The copies that are not merely retained for custody.
@@ -47,8 +49,6 @@ pub struct Update {
     pub new_unblocks: Vec<(usize, RecordId)>,
     /// The peers whose role records changed.
     pub role_changes: Vec<usize>,
-    /// Each is a peer, and the roles that it had after one write of a role record.
-    pub interim_oracles: Vec<(usize, Rc<Oracle>)>,
     /// Each is a peer, a video, its previous version and its new generation.
     pub generation_changes: Vec<(usize, VideoId, Version, u64)>,
 }
@@ -73,6 +73,7 @@ impl Disk {
             role_record_ids: Vec::new(),
             previous_oracle: oracle.clone(),
             oracle,
+            interim_oracles: Vec::new(),
             log_length: 0,
             copies: BTreeMap::new(),
             accepted_copies: BTreeMap::new(),
@@ -120,6 +121,7 @@ impl Ledger {
         for index in 0..self.disks.len() {
             let (store, disk) = (simulation.get_store(index), &mut self.disks[index]);
             disk.previous_oracle = disk.oracle.clone();
+            disk.interim_oracles.clear();
             let revision = store.get_revision();
             if disk.revision.replace(revision) != Some(revision) {
                 self.read_role_records(store, index, &mut update);
@@ -143,7 +145,7 @@ impl Ledger {
                 interim_ids.remove(&id);
             }
             let oracle = self.intern_oracle(interim_ids.iter().copied().collect());
-            update.interim_oracles.push((index, oracle));
+            self.disks[index].interim_oracles.push(oracle);
         }
         let entries = store.list_metadata(Table::Authority, &[], usize::MAX);
         let mut ids = Vec::new();

@@ -119,11 +119,13 @@ impl VersionChecker {
         ledger: &Ledger,
         update: &Update,
     ) -> CheckResult {
-        for (index, interim_oracle) in update.interim_oracles.iter().cloned() {
-            for copies in self.peers[index].unrevoked_edits.values_mut() {
-                copies.retain(|copy| {
-                    ledger.disks[index].oracle.is_valid(copy) && !interim_oracle.is_revoked(copy)
-                });
+        for (peer, disk) in self.peers.iter_mut().zip(&ledger.disks) {
+            for interim_oracle in &disk.interim_oracles {
+                for copies in peer.unrevoked_edits.values_mut() {
+                    copies.retain(|copy| {
+                        disk.oracle.is_valid(copy) && !interim_oracle.is_revoked(copy)
+                    });
+                }
             }
         }
         for (index, video, _, generation) in &update.generation_changes {
@@ -185,7 +187,9 @@ impl VersionChecker {
         // The roles can have changed after the event, in the same scheduler window.
         let copy = ledger.get_copy(edit);
         let is_valid = (Edit::clone(edit).verify(&simulation.get_community())).is_ok()
-            && (disk.oracle.is_valid(&copy) || disk.previous_oracle.is_valid(&copy));
+            && ([&disk.oracle, &disk.previous_oracle].into_iter())
+                .chain(&disk.interim_oracles)
+                .any(|oracle| oracle.is_valid(&copy));
         require!(is_valid, ShownIsValid, "{}", describe());
         let (id, content) = (edit.version_id(), (edit.generation(), edit.id()));
         require!(
