@@ -78,6 +78,7 @@ impl Admission {
                 true => context.get_allowance_meter().record_quota_endorsement(),
                 false => context.get_allowance_meter().record_endorsement(),
             }
+            context.save_allowance_usage();
             push_bounded(
                 &mut self.endorser.recent_authors,
                 edit.author(),

@@ -96,6 +96,7 @@ impl Component for Custody {
 
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         context.load_signing_debt();
+        context.load_allowance_usage();
         self.start_outbox(context)
     }
 

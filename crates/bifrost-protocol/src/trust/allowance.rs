@@ -1,9 +1,21 @@
-//! Whether the guest allowance is under attack, as this peer sees it.
+//! The use of the guest allowance, and whether it is under attack, as this peer sees it.
+
+use std::time::Duration;
 
 use bifrost_record::Target;
 
 use super::allowance_meter::AllowanceMeter;
+use crate::message::admission::AllowanceUsage;
+use crate::runtime::MetadataTable;
+use crate::store::Table;
 use crate::{Context, LinkId};
+
+/// A member's estimate after the last endorsement, with its Unix time. Without it, a restart of all
+/// members would refill the allowance.
+const USAGES: MetadataTable<(u64, AllowanceUsage)> = MetadataTable::new(Table::Admission);
+const USAGE_KEY: &[u8] = b"allowance_usage";
+/// A smaller part of the burst is not stored, which saves the write while demand is low.
+const MIN_STORED_BURST_RATIO: f64 = 1.0 / 64.0;
 
 /// The guest allowance as this peer sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +40,23 @@ impl Context {
         let meter = &mut self.allowance;
         meter.advance_clock(self.now, self.roles.get_policy().guest_allowance);
         meter
+    }
+
+    pub(crate) fn save_allowance_usage(&mut self) {
+        let usage = self.get_allowance_meter().get_usage();
+        let burst = f64::from(self.roles.get_policy().guest_allowance.burst);
+        if self.roles.is_member(&self.peer_id())
+            && usage.spent_tokens >= burst * MIN_STORED_BURST_RATIO
+        {
+            USAGES.write_value(self, USAGE_KEY, &(self.unix_ms, usage));
+        }
+    }
+
+    pub(crate) fn load_allowance_usage(&mut self) {
+        if let Ok(Some((saved_at_ms, usage))) = USAGES.read_value(&*self.reader, USAGE_KEY) {
+            let age = Duration::from_millis(self.unix_ms.saturating_sub(saved_at_ms));
+            self.get_allowance_meter().restore_usage(usage, age);
+        }
     }
 
     /// Returns whether the limits of an attack apply to the neighbor on `link`. They outlast the

@@ -101,6 +101,16 @@ impl AllowanceMeter {
         self.updated_at = now;
         self.tokens_per_second = f64::from(rate.per_minute) / 60.0;
         self.capacity = rate.burst.into();
+        self.refill_tokens(seconds);
+    }
+
+    /// Adopts the `usage` that this peer stored `age` ago, before its start.
+    pub fn restore_usage(&mut self, usage: AllowanceUsage, age: Duration) {
+        self.merge_usage(usage);
+        self.refill_tokens(age.as_secs_f64());
+    }
+
+    fn refill_tokens(&mut self, seconds: f64) {
         let refill = seconds * self.tokens_per_second;
         let max_debt = MAX_DEBT_SECONDS * self.tokens_per_second;
         let max_spent_attack_tokens = self.get_attack_capacity() + max_debt * ATTACK_SHARE;

@@ -2,6 +2,7 @@
 
 mod payment_faults;
 mod payments;
+mod restarts;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
