@@ -89,6 +89,9 @@ pub struct Reinstatement {
     /// this number, which shows that it was signed after the unblock. The lowest number applies.
     /// It is 0 in record format 2, and without `until_ms`.
     pub unblock_number: u32,
+    /// Whether a signer adds 1 to the number in its [`Authority`] for this unblock. A number that
+    /// comes from another unblock then does not stand for this one too.
+    pub is_counted: bool,
     pub reason: String,
     pub timestamp_ms: u64,
 }
@@ -102,6 +105,7 @@ enum IntervalEnd {
     Cancelled,
     Dated(u64),
     Numbered(u64, NonZeroU32),
+    Counted(u64, NonZeroU32),
 }
 
 impl From<Reinstatement> for EncodedReinstatement {
@@ -109,6 +113,9 @@ impl From<Reinstatement> for EncodedReinstatement {
         let end = match (value.until_ms, NonZeroU32::new(value.unblock_number)) {
             (None, _) => IntervalEnd::Cancelled,
             (Some(until_ms), None) => IntervalEnd::Dated(until_ms),
+            (Some(until_ms), Some(number)) if value.is_counted => {
+                IntervalEnd::Counted(until_ms, number)
+            }
             (Some(until_ms), Some(number)) => IntervalEnd::Numbered(until_ms, number),
         };
         Self(
@@ -129,7 +136,9 @@ impl From<EncodedReinstatement> for Reinstatement {
         let (until_ms, unblock_number) = match end {
             IntervalEnd::Cancelled => (None, 0),
             IntervalEnd::Dated(until_ms) => (Some(until_ms), 0),
-            IntervalEnd::Numbered(until_ms, number) => (Some(until_ms), number.get()),
+            IntervalEnd::Numbered(until_ms, number) | IntervalEnd::Counted(until_ms, number) => {
+                (Some(until_ms), number.get())
+            }
         };
         Self {
             issuer,
@@ -137,6 +146,7 @@ impl From<EncodedReinstatement> for Reinstatement {
             revocation,
             until_ms,
             unblock_number,
+            is_counted: matches!(end, IntervalEnd::Counted(..)),
             reason,
             timestamp_ms,
         }

@@ -163,7 +163,7 @@ impl RecordSigner<'_> {
         let unblock_number = match revocation.target {
             // No record is signed under this target.
             Target::Redemption(_) => 0,
-            // The date also puts the number above the earlier ones that this peer has not received.
+            // The date usually puts the number above the earlier ones that this peer has not received.
             _ => (self.roles.find_last_unblock_number().saturating_add(1))
                 .max((self.context.timestamp_ms / 1000).min(MAX_UNBLOCK_SECONDS) as u32),
         };
@@ -187,6 +187,7 @@ impl RecordSigner<'_> {
             revocation,
             until_ms,
             unblock_number,
+            is_counted: unblock_number > 0,
             reason: self.reason.to_owned(),
             timestamp_ms: self.context.timestamp_ms,
         })

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use super::RoleTable;
-use super::revocations::Coverage;
+use super::revocations::{Coverage, combine_unblocks};
 use crate::{
     Authority, Basis, EditHeaders, EndorsementKind, InviteId, PartKind, PeerId, RecordId,
     RevocationCommand, SignedPart, SigningContext, Target, UNBOUNDED_MS, VerifiedEdit,
@@ -190,11 +190,9 @@ impl RoleTable {
             .flat_map(|(target, is_owner_only)| self.list_target_revocations(target, is_owner_only))
             .filter(|status| status.until_ms != Some(UNBOUNDED_MS))
             .collect();
-        let unblock_number = (revocations.iter())
-            .flat_map(|status| self.list_reinstatements(status.id))
-            .fold(0, |number, reinstatement| {
-                reinstatement.unblock_number.max(number)
-            });
+        let unblock_number = combine_unblocks(
+            (revocations.iter()).flat_map(|status| self.list_reinstatements(status.id)),
+        );
         context.authority = context.authority.with_unblock_number(unblock_number);
         revocations.sort_by_key(|status| status.revocation.from_ms);
         for status in revocations {
@@ -373,7 +371,11 @@ impl RoleTable {
     }
 
     /// Lists the targets that `part` is signed by or under, if it uses `authority`.
-    fn list_targets(&self, part: &SignedPart<'_>, authority: Authority) -> [Option<Target>; 4] {
+    pub(super) fn list_targets(
+        &self,
+        part: &SignedPart<'_>,
+        authority: Authority,
+    ) -> [Option<Target>; 4] {
         let (record, invite) = match authority {
             Authority::Appointment(id) => (Some(Target::Appointment(id)), None),
             Authority::Grant(id) => {

@@ -124,6 +124,7 @@ impl History {
                         revocation,
                         until_ms,
                         unblock_number: 0,
+                        is_counted: false,
                         reason,
                         timestamp_ms,
                     },

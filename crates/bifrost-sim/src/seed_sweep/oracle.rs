@@ -56,6 +56,10 @@ struct Coverage {
     revoked_ids: BTreeSet<IdPrefix128>,
     /// The lowest number among its unblocks.
     unblock_number: Option<u32>,
+    /// Whether it was signed without an end.
+    is_block: bool,
+    /// Whether signers count each of its unblocks.
+    is_counted: bool,
 }
 
 /// The effect of one set of role records.
@@ -391,9 +395,32 @@ impl Oracle {
         }
     }
 
+    /// Returns whether the number of `part` is below that of a signer that knows each unblock which
+    /// concerns `part`, and has no higher number.
+    fn has_missed_unblock(&self, part: &Part) -> bool {
+        let (mut max_number, mut count) = (0u32, 0);
+        for coverage in self.get_coverages(part) {
+            let revocation = &coverage.revocation;
+            if let Some(number @ 1..) = coverage.unblock_number
+                && number <= part.unblock_number
+                && coverage.is_block
+                && self.is_under_target(part, revocation.target)
+                && (revocation.target != Target::Key(self.owner) || revocation.issuer == self.owner)
+                && part.date_ms >= revocation.from_ms
+                && !([part.id.into()].iter().chain(&part.citation_entry))
+                    .any(|entry| coverage.kept_ids.contains(entry))
+            {
+                max_number = max_number.max(number);
+                count += u32::from(coverage.is_counted);
+            }
+        }
+        part.unblock_number < max_number.saturating_add(count)
+    }
+
     fn is_in_coverage(&self, part: &Part, coverage: &Coverage) -> bool {
         let (revocation, id) = (&coverage.revocation, part.id.into());
         let has_no_end = Some(part.unblock_number) < coverage.unblock_number
+            || coverage.unblock_number > Some(0) && self.has_missed_unblock(part)
             || (part.change_entry).is_some_and(|entry| coverage.revoked_ids.contains(&entry));
         self.is_under_target(part, revocation.target)
             && (part.citation_entry).is_none_or(|entry| !coverage.kept_ids.contains(&entry))
@@ -416,6 +443,7 @@ fn list_coverages(records: &RoleRecords, pages: &RoleRecords) -> Vec<Coverage> {
         {
             let number = coverages[index].unblock_number.get_or_insert(u32::MAX);
             *number = payload.unblock_number.min(*number);
+            coverages[index].is_counted &= payload.is_counted;
             let end_ms = &mut coverages[index].revocation.until_ms;
             match payload.until_ms {
                 Some(until_ms) => *end_ms = until_ms.min(*end_ms),
@@ -449,5 +477,7 @@ fn read_coverage(id: RecordId, revocation: &Revocation, pages: &RoleRecords) -> 
         kept_ids: read_list(&revocation.kept_pages)?,
         revoked_ids: read_list(&revocation.revoked_pages)?,
         unblock_number: None,
+        is_block: revocation.until_ms == u64::MAX,
+        is_counted: true,
     })
 }

@@ -1,9 +1,9 @@
 //! An unblock accepts only the records that are signed after it.
 
-use bifrost_record::{Target, Validity};
+use bifrost_record::{Authority, AuthorityRecord, Reinstatement, Target, Validity};
 
 use super::revocations::{get_target, roll_back_key, wait_until_titles};
-use super::rollback::{make_rollback, start_rollback_at, submit_chain};
+use super::rollback::{get_unix_ms, make_rollback, start_rollback_at, submit_chain};
 use super::*;
 
 const DAY_MS: i64 = 86_400_000;
@@ -93,8 +93,8 @@ fn unblock_of_the_allowance_reinstates_no_future_dated_endorsement() {
 }
 
 /// Returns the title after moderator 1 has blocked and unblocked a vandal. It knows neither the owner's
-/// earlier unblock, nor the future-dated edit that followed it.
-pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64) -> String {
+/// earlier unblock, nor the future-dated edit that followed it. With `is_undone`, the owner also undoes its block.
+pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64, is_undone: bool) -> String {
     let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 4, 0).with_catalog(1));
     let target = bifrost_record::Target::Key(simulation.get_peer_id(5));
     let block_and_unblock = |simulation: &mut Simulation, issuer| {
@@ -107,14 +107,89 @@ pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64) -> String {
     simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5]]);
     block_and_unblock(&mut simulation, 0);
     submit_edit(&mut simulation, 5, 0, "Spam");
+    if is_undone {
+        let id = simulation
+            .get_peer(0)
+            .get_roles()
+            .list_revocations()
+            .next()
+            .unwrap()
+            .id;
+        (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    }
     block_and_unblock(&mut simulation, 1);
     assert_eq!(get_title(&simulation, 2, 0), "Spam");
     simulation.heal();
     wait_until_converged(&mut simulation);
-    get_title(&simulation, 2, 0)
+    let title = get_title(&simulation, 2, 0);
+    submit_chain(&mut simulation, 0, &[(5, "After both unblocks")]);
+    title
 }
 
 #[test]
 fn unblock_reinstates_no_future_dated_edit_that_follows_an_unknown_unblock() {
-    assert_eq!(unblock_on_both_sides(0), "Video 0");
+    for is_undone in [false, true] {
+        assert_eq!(unblock_on_both_sides(0, is_undone), "Video 0");
+    }
+}
+
+#[test]
+fn unblock_outranks_an_unknown_unblock_under_a_fast_clock() {
+    // With the first offset, both unblocks have the same number.
+    for offset_ms in [30_000, 3_600_000] {
+        assert_eq!(unblock_on_both_sides(offset_ms, false), "Video 0");
+    }
+}
+
+#[test]
+fn unblock_under_a_slow_clock_revokes_no_edit_that_its_block_has_kept() {
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 2, 4, 0).with_catalog(2));
+    let target = get_target(&simulation, 5);
+    simulation.set_clock_offset(1, -DAY_MS);
+    for (issuer, video_number) in [(0, 0), (1, 1)] {
+        (simulation.call(issuer, |peer| peer.block_target(target, ""))).unwrap();
+        simulation.run_for(seconds(10));
+        (simulation.call(issuer, |peer| peer.unblock_target(target, ""))).unwrap();
+        simulation.run_for(seconds(60));
+        submit_chain(&mut simulation, video_number, &[(5, "Honest")]);
+    }
+    wait_until_titles(&mut simulation, &["Honest", "Honest"]);
+}
+
+#[test]
+fn edit_stays_valid_after_two_unblocks_that_its_author_has_not_counted() {
+    let mut simulation = start_community(SimulationConfig::with_members(7, 4).with_catalog(1));
+    let (target, community) = (get_target(&simulation, 2), simulation.get_community());
+    for unblock_number in [1000, 1001] {
+        (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+        let block = simulation
+            .get_peer(0)
+            .get_roles()
+            .list_blocks(target)
+            .next();
+        let timestamp_ms = get_unix_ms(&simulation);
+        let unblock = Reinstatement {
+            issuer: simulation.get_peer_id(0),
+            authority: Authority::Charter,
+            revocation: block.unwrap(),
+            until_ms: Some(timestamp_ms),
+            unblock_number,
+            is_counted: false,
+            reason: String::new(),
+            timestamp_ms,
+        };
+        let signed = simulation
+            .get_identity(0)
+            .sign(&community, unblock)
+            .unwrap();
+        let record = AuthorityRecord::Reinstatement(signed.into_signed());
+        (simulation.call(0, |peer| peer.submit_authority_record(record))).unwrap();
+        simulation.run_for(seconds(60));
+    }
+    let edit = submit_edit(&mut simulation, 2, 0, "Honest");
+    assert!(matches!(
+        edit.header.payload.authority,
+        Authority::UnblockedGrant(_, 1001)
+    ));
+    simulation.wait_until_shown(seconds(30), &edit);
 }
