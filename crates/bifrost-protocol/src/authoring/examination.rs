@@ -155,7 +155,12 @@ impl Examiner<'_> {
                     winner.as_ref().map(VerifiedEdit::rank) > Some(&entry.rank)
                         || !own.edit.carried.is_empty()
                 }
-                None => !entry.state.is_settled() || !merge_writes.is_empty(),
+                // Without an entry, only a valid edit counts as applied.
+                None => {
+                    !entry.state.is_settled()
+                        || !merge_writes.is_empty()
+                        || !self.roles.check_edit(&own.edit).is_valid_if_stored()
+                }
             };
             examination.merge_writes.extend(merge_writes);
             let fetched_parent = own.edit.parent().and_then(|id| self.fetched.bases.get(&id));
@@ -374,8 +379,12 @@ impl Examiner<'_> {
                     && (witness < *rank || self.may_reapply_ancestor(own, transition));
                 // A reapplication can also bring the text that the edit had replaced.
                 let mut is_reversed = || {
-                    previous.is_some_and(|previous| has_replaced_text(own, previous, winner))
-                        && self.may_reapply_ancestor(own, transition)
+                    previous.is_some_and(|previous| {
+                        has_replaced_text(own, previous, winner)
+                            || self.iter_ancestors(own).skip(1).any(|ancestor| {
+                                has_restored_text(&ancestor.body, own, previous, winner)
+                            })
+                    }) && self.may_reapply_ancestor(own, transition)
                 };
                 (!is_doubtful || was_changed() && !is_reversed()).then_some(witness)
             }
@@ -537,7 +546,11 @@ impl Examiner<'_> {
                     !own.compare_text(&parent, is_change_included)
                         && own.has_remainder(&parent, &body)
                 });
-            if !is_intact {
+            if !is_intact && !own.has_remainder(&body, &transition.winner.body) {
+                // A reader has since changed another part, which a merge would bring back.
+                let fields = list_missing_fields(own, &transition.winner.body);
+                return Ok(State::Conflict(ConflictCause::Overlap(fields)));
+            } else if !is_intact {
                 return self.rebase_edit(own, None, later_edits, &lost_ids, transition);
             }
         }
@@ -1008,10 +1021,38 @@ fn is_equal_change_kept(
 
 /// Returns whether `winner` has text that `own` replaced, and that `previous` had not restored.
 fn has_replaced_text(own: &OwnEdit, previous: &VerifiedEdit, winner: &VerifiedEdit) -> bool {
-    own.get_base().is_none_or(|base| {
-        let remaining = remove_undone_changes(&base, &own.edit.body, &previous.body);
-        remove_undone_changes(&base, &remaining, &winner.body) != remaining
-    })
+    (own.get_base()).is_none_or(|base| has_restored_text(&base, own, previous, winner))
+}
+
+/// Like [`has_replaced_text`], for the text `base` of any ancestor of `own`.
+fn has_restored_text(
+    base: &Body,
+    own: &OwnEdit,
+    previous: &VerifiedEdit,
+    winner: &VerifiedEdit,
+) -> bool {
+    let remaining = remove_undone_changes(base, &own.edit.body, &previous.body);
+    remove_undone_changes(base, &remaining, &winner.body) != remaining
+}
+
+/// Lists the fields in which `body` lacks the change of `own`.
+fn list_missing_fields(own: &OwnEdit, body: &Body) -> Vec<Field> {
+    let Some(base) = own
+        .get_base()
+        .filter(|_| own.is_text_change() && !body.deleted)
+    else {
+        return vec![Field::Deleted];
+    };
+    let is_missing = |field: &Field| {
+        let [base, own, body] =
+            [&*base, &own.edit.body, body].map(|body| extract_field(body, *field));
+        !is_change_included(&base, &own, &body)
+    };
+    Vec::from_iter(
+        [Field::Title, Field::Tags, Field::Synopsis]
+            .into_iter()
+            .filter(is_missing),
+    )
 }
 
 fn is_retry_age(previous_age: u64, age: u64) -> bool {

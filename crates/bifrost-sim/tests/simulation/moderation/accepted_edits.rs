@@ -1,11 +1,12 @@
-//! The outcomes of accepted edits after the rollback of a version that they build on.
+//! The outcomes of accepted edits after a revocation of them, or of a version that they build on.
 
 use bifrost_protocol::authoring::{EditFilter, Outcome};
 
 use super::decision_replication::set_allowance_blocked;
-use super::merging::{add_tag, change_body, get_body, get_outcome, list_own_ids};
+use super::merging::{add_tag, change_body, get_body, get_outcome, list_own_ids, set_title};
+use super::outcomes::import_title;
 use super::review::{list_queue, wait_until_queued};
-use super::revocations::roll_back_key;
+use super::revocations::{get_target, roll_back_key};
 use super::*;
 
 #[test]
@@ -81,4 +82,27 @@ fn accepted_reapplication_is_a_conflict_if_a_rolled_back_fix_had_a_part_of_its_c
             is_change_shared
         );
     }
+}
+
+#[test]
+fn accepted_import_of_a_blocked_member_reads_as_changed_once_it_is_replaced() {
+    const IMPORTER: usize = 2;
+    let mut simulation = start_community(SimulationConfig::with_members(3, 6).with_catalog(1));
+    simulation.partition(&[vec![0], (1..6).collect()]);
+    import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(IMPORTER, make_video(0)).unwrap();
+    let target = get_target(&simulation, IMPORTER);
+    (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.heal();
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
+    // The importer gets the decision and the accepting fix before its next examination.
+    simulation.stop(IMPORTER);
+    (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+    simulation.run_for(seconds(5));
+    simulation.start(IMPORTER);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    set_title(&mut simulation, 1, "Replaced");
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }

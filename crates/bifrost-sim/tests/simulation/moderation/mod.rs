@@ -13,6 +13,7 @@ mod guest_priority;
 mod history;
 mod invites;
 mod known_issues_moderation;
+mod late_reapplications;
 mod merging;
 mod merging_attacks;
 mod merging_faults;
