@@ -6,7 +6,10 @@
 
 **Cause.** The store remembers one listing for each query, and a new first page replaces it.
 
-**Fix.** Open. [Two attempts](bug-search-page-continues-stale-listing.md) were undone. An offset does not identify its reader, so a fix
-needs a cursor in the API.
+**Fix.** [Two attempts](bug-search-page-continues-stale-listing.md) with offsets alone were undone, because an offset does not identify its
+reader. A page now has a `next_cursor`, the hash of the results so far, which names an immutable listing. The command and the web page pass it. A
+cursor that the peer has forgotten is checked against the current ranking, and refused if it differs. A query with a video id cut its pages
+without any listing, and now takes the same path.
 
-**Test.** Expected to fail: `first_page_of_a_second_reader_keeps_the_pages_of_the_first`.
+**Test.** `cursor_lists_each_match_once_although_another_client_searches`, `next_page_continues_its_listing_although_another_client_searches`,
+`first_page_of_a_second_reader_keeps_the_pages_of_the_first`.

@@ -109,13 +109,14 @@ paths:
       summary: Matching winners, best first; while the index is built, 503 with the code indexing, title_count, indexed_count, total_count and partial_results
       parameters:
         - { name: q, in: query, required: true, description: 'Words, "a phrase", prefix* and tag:name; or an infohash or a magnet link', schema: *string }
-        - { name: offset, in: query, description: offset plus limit is at most 1000, schema: *count }
+        - { name: offset, in: query, description: By default the end of the page of cursor; offset plus limit is at most 1000, schema: *count }
+        - *cursor
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100 } }
         - *local
       responses:
         "200":
           description: One page
-          content: { application/json: { schema: { type: object, required: [results], properties: { results: { type: array, items: *version }, next_offset: { type: [integer, "null"] }, approximate: { type: boolean } } } } }
+          content: { application/json: { schema: { type: object, required: [results], properties: { results: { type: array, items: *version }, next_offset: { type: [integer, "null"] }, next_cursor: *next_cursor, approximate: { type: boolean } } } } }
         default: *problem
   /v1/search/index:
     put:

@@ -9,7 +9,7 @@ use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
 
 use crate::database::is_absence;
 use crate::disk_limit::{DiskUsage, measure_disk_usage};
-use crate::search::{SearchError, SearchPage, prepare_search, search_winners};
+use crate::search::{SearchError, SearchPage, SearchRequest, prepare_search, search_winners};
 use crate::staging::Shared;
 
 /// How often a list is read while its winners are being replaced, as during a rollback.
@@ -212,7 +212,22 @@ impl CatalogReader {
         limit: usize,
         timeout: Duration,
     ) -> Result<SearchPage, SearchError> {
-        search_winners(&self.shared, query, offset, limit, timeout)
+        let request = SearchRequest {
+            query,
+            offset,
+            limit,
+            ..SearchRequest::default()
+        };
+        self.search_page(&request, timeout)
+    }
+
+    /// Like [`Self::search`], with all options of `request`.
+    pub fn search_page(
+        &self,
+        request: &SearchRequest<'_>,
+        timeout: Duration,
+    ) -> Result<SearchPage, SearchError> {
+        search_winners(&self.shared, request, timeout)
     }
 
     /// Starts to build or update the search index in the background, as the first search would.

@@ -54,7 +54,8 @@ pub use disk_marker::{read_disk_marker, rotate_sentinel};
 pub use error::{FlushError, OpenError};
 pub use id_prefix::{IdPrefix, InvalidIdPrefix};
 pub use search::{
-    IndexProgress, MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage, matches_query,
+    IndexProgress, MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchCursor, SearchError, SearchPage,
+    SearchRequest, matches_query,
 };
 pub use version_scan::{VersionFilter, VersionScanner};
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};

@@ -8,14 +8,15 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use bifrost_record::VideoId;
 use bifrost_store::{
-    CatalogReader, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage, StoredEdit, matches_query,
+    CatalogReader, MAX_SEARCH_RESULT_COUNT, SearchCursor, SearchError, SearchPage, SearchRequest,
+    StoredEdit, matches_query,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::documents::VersionDocument;
-use crate::extract::Readable;
+use crate::extract::{CursorQuery, Readable, format_cursor};
 use crate::parse_video_id;
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
@@ -42,8 +43,8 @@ pub(super) fn create_router() -> Router<ApiState> {
 #[derive(Deserialize)]
 struct SearchQuery {
     q: String,
-    #[serde(default)]
-    offset: usize,
+    /// By default that of the cursor.
+    offset: Option<usize>,
     limit: Option<usize>,
 }
 
@@ -51,17 +52,21 @@ struct SearchQuery {
 struct SearchDocument {
     results: Vec<VersionDocument>,
     next_offset: Option<usize>,
+    next_cursor: Option<String>,
     approximate: bool,
 }
 
 async fn search_videos(
     State(state): State<ApiState>,
     Query(query): Query<SearchQuery>,
+    Query(cursor): Query<CursorQuery>,
     _: Readable,
 ) -> ApiResult<Json<SearchDocument>> {
+    let cursor = cursor.parse::<SearchCursor>()?;
+    let offset = (query.offset).unwrap_or(cursor.map_or(0, SearchCursor::get_offset));
     let limit = (query.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).clamp(1, MAX_PAGE_LENGTH);
     // The last page can be shorter, so that every `next_offset` is valid.
-    let limit = match MAX_SEARCH_RESULT_COUNT.saturating_sub(query.offset) {
+    let limit = match MAX_SEARCH_RESULT_COUNT.saturating_sub(offset) {
         0 => limit,
         remaining_count => limit.min(remaining_count),
     };
@@ -73,22 +78,29 @@ async fn search_videos(
             ..=MAX_AWAITED_VIDEO_COUNT => INDEXING_TIMEOUT,
             _ => PARTIAL_RESULT_TIMEOUT,
         };
+        let request = SearchRequest {
+            query: &query.q,
+            offset,
+            limit,
+            cursor,
+            first_key: None,
+        };
         search_catalog(
             reader,
-            &query.q,
-            query.offset,
-            limit,
+            request,
             timeout.saturating_sub(received_at.elapsed()),
         )
     });
     let SearchPage {
         winners,
         next_offset,
+        next_cursor,
         is_approximate,
     } = page.await?;
     Ok(Json(SearchDocument {
         results: describe_winners(&winners),
         next_offset,
+        next_cursor: next_cursor.as_ref().map(format_cursor),
         approximate: is_approximate,
     }))
 }
@@ -102,16 +114,15 @@ fn find_id_part(query: &str) -> Option<(&str, VideoId)> {
     (whole_query.into_iter().chain(words)).find_map(|part| Some((part, parse_video_id(part).ok()?)))
 }
 
-/// An id in `query` matches its video, which comes first, and the texts that mention it.
+/// An id in the query matches its video, which comes first, and the texts that mention it.
 fn search_catalog(
     reader: &CatalogReader,
-    query: &str,
-    offset: usize,
-    limit: usize,
+    mut request: SearchRequest<'_>,
     timeout: Duration,
 ) -> Result<SearchPage, SearchError> {
+    let query = request.query;
     let Some((id_part, video)) = find_id_part(query) else {
-        return reader.search(query, offset, limit, timeout);
+        return reader.search_page(&request, timeout);
     };
     let named_winner = match reader.get_winner(&resolve_alias(reader, video)?)? {
         Some(winner) if !winner.edit.body.deleted => {
@@ -119,43 +130,21 @@ fn search_catalog(
         }
         _ => None,
     };
-    let result_count = offset.saturating_add(limit);
-    // Returns whether more results follow.
-    let cut_page = |winners: &mut Vec<StoredEdit>| {
-        if let Some(named) = &named_winner {
-            winners.retain(|winner| winner.edit.key() != named.edit.key());
-            winners.insert(0, named.clone());
+    request.first_key = named_winner.as_ref().map(|winner| winner.edit.key());
+    if id_part.chars().all(char::is_alphanumeric) {
+        // A word of 32 letters is also valid base32. An id has no similar words.
+        let is_word = named_winner.is_none() && id_part.chars().all(char::is_alphabetic);
+        match reader.search_page(&request, timeout) {
+            Ok(page) if page.is_approximate && !is_word => {}
+            Err(SearchError::DiskLimit { .. })
+                if named_winner.is_some() && id_part == query.trim() => {}
+            result => return result,
         }
-        let has_more = winners.len() > result_count;
-        *winners = winners.drain(..).skip(offset).take(limit).collect();
-        has_more
-    };
-    let mut result = match id_part.chars().all(char::is_alphanumeric) {
-        true => reader.search(query, 0, result_count, timeout),
-        false => Ok(SearchPage::default()),
-    };
-    if named_winner.is_some()
-        && id_part == query.trim()
-        && matches!(result, Err(SearchError::DiskLimit { .. }))
-    {
-        result = Ok(SearchPage::default());
     }
-    match &mut result {
-        Ok(page) => {
-            // A word of 32 letters is also valid base32. An id has no similar words.
-            let is_word = named_winner.is_none() && id_part.chars().all(char::is_alphabetic);
-            if page.is_approximate && !is_word {
-                *page = SearchPage::default();
-            }
-            let has_more = cut_page(&mut page.winners);
-            page.next_offset = page.next_offset.or(has_more.then_some(result_count));
-        }
-        Err(SearchError::Indexing {
-            partial_winners, ..
-        }) => drop(cut_page(partial_winners)),
-        Err(_) => {}
-    }
-    result
+    Ok(SearchPage {
+        winners: Vec::from_iter(named_winner.filter(|_| request.offset == 0)),
+        ..SearchPage::default()
+    })
 }
 
 /// It is refused while the peer is `syncing`, so that the build never competes with a catch-up.
@@ -177,6 +166,8 @@ impl From<SearchError> for Problem {
             SearchError::QueryTooLong { .. } | SearchError::TooManyResults { .. } => {
                 Self::bad_request(error)
             }
+            SearchError::UnknownCursor => Self::new(StatusCode::CONFLICT, "conflict", error)
+                .with_advice("search again from the first page"),
             SearchError::Indexing {
                 progress,
                 ref partial_winners,

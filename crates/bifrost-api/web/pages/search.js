@@ -3,12 +3,14 @@
 import { fetchJson, fetchOptional } from "../api.js";
 import { renderTags, renderTitleLink } from "../components/description.js";
 import {
+  formatRoute,
   getOffset,
+  renderActions,
   renderBadge,
   renderEmptyState,
   renderHeading,
+  renderLinkButton,
   renderNotice,
-  renderPager,
   renderProgress,
 } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
@@ -62,14 +64,25 @@ async function renderNoResults(query) {
       );
 }
 
+/** The cursor names the results before the page, so it also serves the previous one. @param {Page} page @param {string | null} nextCursor */
+function renderSearchPager(page, nextCursor) {
+  const offset = getOffset(page);
+  return renderActions(
+    offset > 0 && renderLinkButton("Previous", formatRoute(page, { offset: Math.max(0, offset - RESULT_COUNT) })),
+    nextCursor !== null &&
+      renderLinkButton("Next", formatRoute(page, { offset: offset + RESULT_COUNT, cursor: nextCursor })),
+  );
+}
+
 /** @param {Page} page */
 export async function renderSearchPage(page) {
   const query = page.query.get("q") ?? "";
   const load = async () => {
-    /** @type {{results: Version[], next_offset: number | null, approximate: boolean}} */
+    /** @type {{results: Version[], next_cursor: string | null, approximate: boolean}} */
     const reply = await fetchJson("/v1/search", {
       q: query || " ",
       offset: getOffset(page),
+      cursor: page.query.get("cursor"),
       limit: RESULT_COUNT,
     });
     return [
@@ -77,7 +90,7 @@ export async function renderSearchPage(page) {
       reply.results.length
         ? h("ol", { class: "card list" }, reply.results.map(renderResult))
         : await renderNoResults(query),
-      renderPager(page, reply.next_offset !== null, RESULT_COUNT),
+      renderSearchPager(page, reply.next_cursor),
     ];
   };
   return [

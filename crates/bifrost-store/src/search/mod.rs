@@ -33,6 +33,7 @@ use crate::database::Database;
 use crate::staging::Shared;
 use analyzer::{Analysis, TAG_TIER, TIER_COUNT};
 use query::{Condition, Query};
+pub use served_pages::SearchCursor;
 pub(crate) use updater::get_index_path;
 use view::View;
 
@@ -58,6 +59,8 @@ pub enum SearchError {
         "offset plus limit is {result_count}, which exceeds the limit of {MAX_SEARCH_RESULT_COUNT}"
     )]
     TooManyResults { result_count: usize },
+    #[error("the results have changed, and cursor is too old or from another query")]
+    UnknownCursor,
     /// The index did not become current within the timeout. The work continues.
     #[error(
         "the search index is being updated: of {} descriptions it covers {} by title and {} in full",
@@ -93,6 +96,18 @@ pub struct IndexProgress {
     pub total_count: u64,
 }
 
+/// Selects one page of search results.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SearchRequest<'a> {
+    pub query: &'a str,
+    pub offset: usize,
+    pub limit: usize,
+    /// The listing whose first `offset` results precede the page; by default the last one of `query`.
+    pub cursor: Option<SearchCursor>,
+    /// A video that is the best result, whatever its text.
+    pub first_key: Option<VideoKey>,
+}
+
 /// One page of search results.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SearchPage {
@@ -100,6 +115,8 @@ pub struct SearchPage {
     pub winners: Vec<StoredEdit>,
     /// The `offset` of the next page, if there is one.
     pub next_offset: Option<usize>,
+    /// Set exactly if `next_offset` is.
+    pub next_cursor: Option<SearchCursor>,
     /// Whether nothing matches the query as typed, so that `winners` match similar words.
     pub is_approximate: bool,
 }
@@ -160,13 +177,11 @@ pub(crate) fn resume_indexing(shared: &Arc<Shared>) {
 /// See [`crate::CatalogReader::search`].
 pub(crate) fn search_winners(
     shared: &Arc<Shared>,
-    query: &str,
-    offset: usize,
-    limit: usize,
+    request: &SearchRequest<'_>,
     timeout: Duration,
 ) -> Result<SearchPage, SearchError> {
-    let result_count = offset.saturating_add(limit);
-    let (text, query) = (query, parse_query(query)?);
+    let result_count = request.offset.saturating_add(request.limit);
+    let query = parse_query(request.query)?;
     if result_count > MAX_SEARCH_RESULT_COUNT {
         return Err(SearchError::TooManyResults { result_count });
     }
@@ -175,7 +190,7 @@ pub(crate) fn search_winners(
     }
     let deadline = Instant::now() + timeout;
     for _ in 0..MAX_READ_ATTEMPT_COUNT {
-        if let Some(page) = read_page(shared, text, &query, offset, result_count, deadline)? {
+        if let Some(page) = read_page(shared, request, &query, deadline)? {
             return Ok(page);
         }
     }
@@ -198,21 +213,32 @@ fn parse_query(text: &str) -> Result<Query, SearchError> {
 /// Returns `None` if a match of a complete index ended while it was read, so that later matches move up.
 fn read_page(
     shared: &Arc<Shared>,
-    text: &str,
+    request: &SearchRequest<'_>,
     query: &Query,
-    offset: usize,
-    result_count: usize,
     deadline: Instant,
 ) -> Result<Option<SearchPage>, SearchError> {
+    let (offset, result_count) = (request.offset, request.offset + request.limit);
+    let listed_count = (request.cursor).map_or(0, SearchCursor::get_offset);
+    let match_count = listed_count.clamp(result_count, MAX_SEARCH_RESULT_COUNT) + 1;
     let Matches {
-        keys,
+        mut keys,
         condition,
         is_approximate,
         indexed_position,
         progress,
-    } = find_matches(shared, query, result_count + 1, deadline)?;
+    } = find_matches(shared, query, match_count, deadline)?;
+    if let Some(first_key) = request.first_key {
+        keys.retain(|key| *key != first_key);
+        keys.insert(0, first_key);
+    }
     let served_pages = &shared.search.served_pages;
-    let keys = served_pages.lock().continue_ranking(text, offset, keys);
+    let keys =
+        match (served_pages.lock()).continue_ranking(request.query, offset, request.cursor, keys) {
+            Some(keys) => keys,
+            // The complete index may still confirm the cursor.
+            None if progress.is_some() => Vec::new(),
+            None => return Err(SearchError::UnknownCursor),
+        };
     // A winner that was unreadable when it was indexed matches nothing.
     let corrupt_count = (shared.database.corrupt_winners.keys.lock().values())
         .filter(|lacks_text| **lacks_text)
@@ -233,6 +259,7 @@ fn read_page(
         match shared.database.wait_for_visible_winner(*key) {
             Ok(Some(winner))
                 if winner.position <= indexed_position
+                    || Some(*key) == request.first_key
                     || is_match(&winner, &condition, TIER_COUNT - 1) =>
             {
                 winners.push(winner)
@@ -242,9 +269,6 @@ fn read_page(
             Err(error) => return Err(error.into()),
         }
     }
-    if progress.is_none() {
-        served_pages.lock().record_keys(text, served_keys);
-    }
     match progress {
         Some(progress) => Err(SearchError::Indexing {
             progress,
@@ -253,6 +277,8 @@ fn read_page(
         None => Ok(Some(SearchPage {
             winners,
             next_offset: has_next_page.then_some(result_count),
+            next_cursor: Some(served_pages.lock().record_keys(request.query, served_keys))
+                .filter(|_| has_next_page),
             is_approximate,
         })),
     }

@@ -54,7 +54,7 @@ pub struct CursorPage {
     cursor: Option<String>,
 }
 
-fn parse_cursor(text: &str) -> Result<String, &'static str> {
+pub(super) fn parse_cursor(text: &str) -> Result<String, &'static str> {
     let is_hex = text.bytes().all(|byte| byte.is_ascii_hexdigit());
     is_hex.then(|| text.to_owned()).ok_or("expected hex digits")
 }

@@ -34,8 +34,11 @@ pub struct Search {
     #[arg(long, default_value_t = 20, value_name = "COUNT")]
     limit: usize,
     /// The number of results to skip
-    #[arg(long, default_value_t = 0, value_name = "COUNT")]
-    offset: usize,
+    #[arg(long, value_name = "COUNT", conflicts_with = "cursor")]
+    offset: Option<usize>,
+    /// Continue after the page that printed this cursor
+    #[arg(long, value_parser = super::own_edits::parse_cursor)]
+    cursor: Option<String>,
     /// Search the local copy even while the peer is syncing; it may be outdated
     #[arg(long = "local")]
     is_local: bool,
@@ -47,6 +50,7 @@ impl Search {
             words,
             limit,
             offset,
+            cursor,
             is_local,
         } = self;
         let mut text = Vec::from_iter(words.into_iter().map(quote_tag_argument)).join(" ");
@@ -55,7 +59,11 @@ impl Search {
             text = format!("urn:btih:{}", identify_torrent_file(context, &text)?);
         }
         let query = String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
-        let path = format!("/v1/search?q={query}&limit={limit}&offset={offset}&local={is_local}");
+        let start = match cursor {
+            Some(cursor) => format!("cursor={cursor}"),
+            None => format!("offset={}", offset.unwrap_or(0)),
+        };
+        let path = format!("/v1/search?q={query}&limit={limit}&{start}&local={is_local}");
         context.print(
             &get_when_indexed(&context.connect()?, &path, context.is_json)?,
             format_results,
@@ -125,8 +133,8 @@ fn format_results(page: &Value) -> String {
             "No description matches exactly. These have similar words:\n",
         );
     }
-    match page["next_offset"].as_u64() {
-        Some(offset) => format!("{lines}For more results, pass --offset {offset}."),
+    match page["next_cursor"].as_str() {
+        Some(cursor) => format!("{lines}For more results, add --cursor {cursor}"),
         None if lines.is_empty() => "No description matches.".to_owned(),
         None => lines,
     }

@@ -208,6 +208,40 @@ fn pages_list_each_match_once_although_the_ranking_changes() {
 }
 
 #[test]
+fn cursor_lists_each_match_once_although_another_client_searches() {
+    for query in ["tide", VIDEO_ID] {
+        let peer = TestPeer::start_founder();
+        peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+        let put_title = |number: usize, title: String| {
+            peer.send_json(
+                "PUT",
+                &format!("/v1/videos/{number:040}?timeout_ms=0"),
+                json!({ "title": title }),
+            );
+        };
+        (1..=6).for_each(|number| put_title(number, format!("{query}{}", " pool".repeat(number))));
+        let (mut video_ids, mut cursor) = (std::collections::BTreeSet::new(), json!(""));
+        for number in [6, 5, 4, 3] {
+            let page = peer.run_json(&[
+                "search",
+                query,
+                "--limit",
+                "2",
+                "--cursor",
+                get_text(&cursor),
+            ]);
+            for result in page["results"].as_array().unwrap() {
+                assert!(video_ids.insert(result["video_id"].to_string()), "{result}");
+            }
+            put_title(number, query.to_owned());
+            peer.run_json(&["search", query, "--limit", "1"]);
+            cursor = page["next_cursor"].clone();
+        }
+        assert_eq!((video_ids.len(), cursor), (7, Value::Null));
+    }
+}
+
+#[test]
 fn infohash_is_found_although_the_index_does_not_fit() {
     let mut peer = TestPeer::create();
     peer.run_json(&["init", "--name", "Test"]);
