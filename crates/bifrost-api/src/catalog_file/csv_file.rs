@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 
 use bifrost_protocol::custody::ImportRow;
-use bifrost_record::VerifiedEdit;
+use bifrost_record::{EditId, VerifiedEdit};
 use csv::{ByteRecord, QuoteStyle, ReaderBuilder, Terminator, WriterBuilder};
 
 use super::csv_cell::{decode_text, encode_text};
@@ -31,8 +31,6 @@ struct Header {
     indexes: FieldIndexes,
     /// The line of the first row after the header.
     next_line: u64,
-    /// Whether lines end in CR or CRLF.
-    has_carriage_return: bool,
     /// The number of cells in the first valid row that is not narrower than the header.
     first_row_width: Option<usize>,
 }
@@ -82,8 +80,52 @@ pub(super) fn write_rows<'a>(
 
 pub(super) fn read_rows(
     file_reader: &mut FileReader,
-    mut input: impl BufRead,
+    input: impl BufRead,
     mut visit: impl FnMut(u64, ParsedRow) -> bool,
+) -> Result<(), FileError> {
+    // A first row with extra empty cells is deferred: the next one shows whether all rows have them.
+    let mut deferred_row: Option<(u64, ParsedRow)> = None;
+    let result = read_records(file_reader, input, |line, row, width| {
+        if let Some((line, mut row)) = deferred_row.take() {
+            if let RowWidth::NarrowerThanFirst(message) = &width {
+                row = Err(message.clone());
+            }
+            if !visit(line, row) {
+                return false;
+            }
+        }
+        if matches!(width, RowWidth::FirstWithExtraCells) {
+            deferred_row = Some((line, row));
+            return true;
+        }
+        visit(line, row)
+    });
+    if let Some((line, row)) = deferred_row {
+        visit(line, row);
+    }
+    result
+}
+
+/// What the width of a row says about the first row.
+enum RowWidth {
+    FirstWithExtraCells,
+    /// The row does not end in a delimiter, so the first row has a split cell. This is its error.
+    NarrowerThanFirst(String),
+    Other,
+}
+
+/// Counts the line breaks in `bytes`, which follow `previous_byte`.
+fn count_line_breaks(previous_byte: u8, bytes: &[u8]) -> u64 {
+    let pairs = std::iter::once(&previous_byte).chain(bytes).zip(bytes);
+    pairs
+        .filter(|(previous, byte)| **byte == b'\r' || **byte == b'\n' && **previous != b'\r')
+        .count() as u64
+}
+
+fn read_records(
+    file_reader: &mut FileReader,
+    mut input: impl BufRead,
+    mut visit: impl FnMut(u64, ParsedRow, RowWidth) -> bool,
 ) -> Result<(), FileError> {
     let (mut header, remainder) = find_header(&mut input)?;
     file_reader.add_ignored_names(header.indexes.list_ignored_names(&header.names));
@@ -95,47 +137,46 @@ pub(super) fn read_rows(
             raw_bytes: &raw_bytes,
         });
     let mut record = ByteRecord::new();
+    let (mut next_line, mut previous_byte, mut is_second_row) = (header.next_line, b'\n', false);
     loop {
-        let create_error = |reader_line: u64, message: String| FileError::Malformed {
-            line: header.next_line + reader_line - 1,
-            message,
-        };
-        let first_line = reader.position().line();
+        let create_error = |line: u64, message: String| FileError::Malformed { line, message };
         let first_byte = reader.position().byte();
         (reader.read_byte_record(&mut record))
-            .map_err(|error| create_error(first_line, error.to_string()))?;
+            .map_err(|error| create_error(next_line, error.to_string()))?;
         let bytes = record.as_slice();
         if bytes == &END_MARKER[1..] || reader.is_done() && bytes.is_empty() {
             return Ok(());
         }
-        // The parser's own position of a record precedes skipped empty lines, so count backwards
-        // from its end. After a row that ends in CRLF, the line feed is still unread.
-        let inner_line_count = bytes.iter().filter(|byte| **byte == b'\n').count() as u64;
-        let is_unclosed = bytes.ends_with(END_MARKER);
-        let is_terminator_counted = !is_unclosed && !header.has_carriage_return;
-        let reader_line = (reader.position().line())
-            .saturating_sub(inner_line_count + u64::from(is_terminator_counted))
-            .max(first_line);
-        if is_unclosed {
+        // The parser counts only line feeds, and its position of a record precedes skipped empty lines.
+        let raw_length = (reader.position().byte() - first_byte) as usize;
+        let line = {
+            let raw_row = &raw_bytes.borrow()[..raw_length];
+            let skipped_length = (raw_row.iter().take_while(|byte| b"\r\n".contains(byte))).count();
+            let line = next_line + count_line_breaks(previous_byte, &raw_row[..skipped_length]);
+            next_line += count_line_breaks(previous_byte, raw_row);
+            previous_byte = raw_row.last().copied().unwrap_or(previous_byte);
+            line
+        };
+        if bytes.ends_with(END_MARKER) {
             return Err(create_error(
-                reader_line,
+                line,
                 format!("a quotation mark is not closed; {ADVICE}"),
             ));
         }
-        let raw_length = (reader.position().byte() - first_byte) as usize;
         if let Some(names) = header.parse_repeated_header(&record) {
             // Files that were joined can order their columns differently.
             header.indexes = FieldIndexes::from_names(&names).map_err(|message| {
                 create_error(
-                    reader_line,
+                    line,
                     format!("{message}; the rest of the file was not read"),
                 )
             })?;
             file_reader.add_ignored_names(header.indexes.list_ignored_names(&names));
-            (header.names, header.first_row_width) = (names, None);
+            (header.names, header.first_row_width, is_second_row) = (names, None, false);
             raw_bytes.borrow_mut().drain(..raw_length);
             continue;
         }
+        let first_row_width = header.first_row_width;
         let row = header.parse_record(
             &record,
             has_quoting.then_some(&raw_bytes.borrow()[..raw_length]),
@@ -147,9 +188,26 @@ pub(super) fn read_rows(
             row => row,
         });
         raw_bytes.borrow_mut().drain(..raw_length);
-        if let Some(row) = row
-            && !visit(header.next_line + reader_line - 1, row)
-        {
+        let Some(row) = row else { continue };
+        let is_last_cell_empty =
+            (record.iter().next_back()).is_none_or(|cell| cell.trim_ascii().is_empty());
+        let width = match first_row_width {
+            None if header.first_row_width > Some(header.names.len()) => {
+                RowWidth::FirstWithExtraCells
+            }
+            Some(_)
+                if is_second_row
+                    && row.is_ok()
+                    && record.len() == header.names.len()
+                    && !is_last_cell_empty =>
+            {
+                header.first_row_width = Some(record.len());
+                RowWidth::NarrowerThanFirst(header.describe_split_cell())
+            }
+            _ => RowWidth::Other,
+        };
+        is_second_row = matches!(width, RowWidth::FirstWithExtraCells);
+        if !visit(line, row, width) {
             return Ok(());
         }
     }
@@ -200,7 +258,6 @@ fn find_header(input: &mut impl BufRead) -> Result<(Header, Vec<u8>), FileError>
                     indexes: find_indexes()?,
                     names,
                     next_line: line + 1,
-                    has_carriage_return: bytes.contains(&b'\r'),
                     first_row_width: None,
                 };
                 return Ok((header, remainder));
@@ -285,17 +342,42 @@ impl Header {
     }
 
     /// Returns whether a row that is wider than the header differs from one that merely ends in a
-    /// delimiter: it is also wider than the first row, or a space follows only some of its delimiters.
+    /// delimiter: it is also wider than the first row, a space follows only some of its delimiters, or
+    /// as the first row it has a comma between groups of digits.
     fn has_split_cell(&self, cells: &[&str]) -> bool {
         let has_cell = |has_space: bool| {
             (cells.iter().skip(1))
                 .any(|cell| !cell.trim().is_empty() && cell.starts_with(' ') == has_space)
         };
+        let has_split_number = || {
+            self.delimiter == b','
+                && cells.windows(2).any(|pair| {
+                    (1..=3).contains(&pair[0].bytes().rev().take_while(u8::is_ascii_digit).count())
+                        && pair[1].bytes().take_while(u8::is_ascii_digit).count() == 3
+                        && pair.iter().all(|cell| {
+                            parse_video_id(cell).is_err() && cell.parse::<EditId>().is_err()
+                        })
+                })
+        };
         cells.len() > self.names.len()
             && (self
                 .first_row_width
-                .is_some_and(|width| cells.len() > width)
+                .map_or_else(has_split_number, |width| cells.len() > width)
                 || has_cell(true) && has_cell(false))
+    }
+
+    fn count_named_columns(&self) -> usize {
+        (self.names.iter().rposition(|name| !name.trim().is_empty())).map_or(0, |index| index + 1)
+    }
+
+    fn format_quoting_advice(&self) -> String {
+        let delimiter = char::from(self.delimiter);
+        format!("a cell that contains {delimiter:?} must start and end with a quotation mark")
+    }
+
+    fn describe_split_cell(&self) -> String {
+        let (named_count, advice) = (self.count_named_columns(), self.format_quoting_advice());
+        format!("the row has more cells than the header's {named_count}; {advice}")
     }
 
     fn parse_cells(&self, cells: &[&str]) -> ParsedRow {
@@ -306,19 +388,13 @@ impl Header {
             .filter_map(|index| cells.get(*index));
         let video =
             parse_video_ids(id_cells.map(|cell| cell.trim().trim_matches(['\'', '"', '='])))?;
-        let named_count = (self.names.iter().rposition(|name| !name.trim().is_empty()))
-            .map_or(0, |index| index + 1);
         if cells
             .iter()
-            .skip(named_count)
+            .skip(self.count_named_columns())
             .any(|cell| !cell.trim().is_empty())
             || self.has_split_cell(cells)
         {
-            return Err(format!(
-                "the row has more cells than the header's {named_count}; a cell that contains \
-                 {:?} must start and end with a quotation mark",
-                char::from(self.delimiter)
-            ));
+            return Err(self.describe_split_cell());
         }
         let get_cell = |index: Option<usize>| cells.get(index?).copied();
         Ok(ImportRow {
@@ -328,7 +404,18 @@ impl Header {
                 .map(|cell| parse_tags(&decode_text(cell)))
                 .transpose()?,
             synopsis: get_cell(self.indexes.synopsis).map(decode_text),
-            base: get_cell(self.indexes.edit_id).and_then(|cell| cell.trim().parse().ok()),
+            base: (get_cell(self.indexes.edit_id).map(str::trim))
+                .filter(|cell| !cell.is_empty())
+                .map(|cell| {
+                    cell.parse().map_err(|_| {
+                        format!(
+                            "edit_id is not an edit id: {:?}; {}",
+                            format!("{cell:.40}"),
+                            self.format_quoting_advice()
+                        )
+                    })
+                })
+                .transpose()?,
         })
     }
 }

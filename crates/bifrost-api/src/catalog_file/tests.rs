@@ -265,6 +265,11 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
     for (rows, expected) in [
         (vec!["Paris, Texas,drama,"], vec![false]),
         (vec!["Tide,sea,", "1,000 Years,drama,"], vec![true, false]),
+        (vec!["1,000 Years,drama,"], vec![false]),
+        (
+            vec!["Paris,Texas,drama,", "Tide,sea,Night", "Rome,Italy,drama,"],
+            vec![false, true, false],
+        ),
         (
             vec!["Tide,sea,Night,", " Tide, sea, Night, ", "Tide,sea,"],
             vec![true; 3],
@@ -277,6 +282,29 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
             Vec::from_iter(results.iter().map(|(_, row)| row.is_ok())),
             expected,
             "{rows:?}"
+        );
+    }
+}
+
+#[test]
+fn text_in_the_edit_id_column_fails_the_row() {
+    let text = format!(
+        "video_id,title,tags,synopsis,edit_id\n{ID},Tide,sea,Crabs hide, and return\n{ID},Tide,sea,Night,\n"
+    );
+    let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
+    assert!(rows[0].1.as_ref().unwrap_err().contains("edit_id") && rows[1].1.is_ok());
+}
+
+#[test]
+fn line_numbers_are_equal_for_all_line_breaks() {
+    for line_break in ["\n", "\r\n", "\r"] {
+        let text =
+            format!("video_id,title\n{ID},\"a\nb\"\n\n{ID},c\n{ID},d").replace('\n', line_break);
+        let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
+        assert_eq!(
+            Vec::from_iter(rows.iter().map(|(line, _)| *line)),
+            [2, 5, 6],
+            "{line_break:?}"
         );
     }
 }
