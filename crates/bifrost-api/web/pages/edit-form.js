@@ -43,6 +43,13 @@ function isSameText(left, right) {
   return JSON.stringify(selectText(left)) === JSON.stringify(selectText(right));
 }
 
+/** Gives each line of `text` the line break that it has in `original`, and a new one the first. @param {string} text @param {string} original */
+function restoreLineBreaks(text, original) {
+  const matches = [...original.matchAll(/([^\r\n]*)(\r\n?|\n)/g)];
+  const lineBreaks = new Map(matches.map(([, line, lineBreak]) => [line, lineBreak]));
+  return text.replace(/([^\n]*)\n/g, (_, line) => line + (lineBreaks.get(line) ?? matches[0]?.[2] ?? "\n"));
+}
+
 /** Controls normalize line breaks, so an untouched field reads back as the value that was written. */
 class DescriptionFields {
   title = h("input", {
@@ -72,7 +79,10 @@ class DescriptionFields {
     return {
       title: this.title.value === title ? this.#description.title : this.title.value,
       tags: this.tags.value === tags ? this.#description.tags : parseTags(this.tags.value),
-      synopsis: this.synopsis.value === synopsis ? this.#description.synopsis : this.synopsis.value,
+      synopsis:
+        this.synopsis.value === synopsis
+          ? this.#description.synopsis
+          : restoreLineBreaks(this.synopsis.value, this.#description.synopsis),
     };
   }
 }

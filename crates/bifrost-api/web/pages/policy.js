@@ -19,18 +19,19 @@ function createRateFields(name, label, rate, min) {
   const burst = renderNumberInput(`${name}_burst`, rate.burst, 1, min);
   return {
     element: h("div", { class: "fields" }, renderField(`${label} a minute`, perMinute), renderField("Burst", burst)),
+    inputs: { per_minute: perMinute, burst },
     getRate: () => ({ per_minute: perMinute.valueAsNumber, burst: burst.valueAsNumber }),
   };
 }
 
 /**
- * Returns the numbers of `source` at the paths at which `entered` differs from `initial`.
- * @param {any} source @param {any} entered @param {any} initial @returns {any}
+ * Returns the numbers of `source` at the paths at which `inputs` has one of `typedInputs`.
+ * @param {any} source @param {any} inputs @param {Set<unknown>} typedInputs @returns {any}
  */
-function selectChangedValues(source, entered, initial) {
-  if (typeof entered === "number") return entered === initial ? undefined : source;
+function selectTypedValues(source, inputs, typedInputs) {
+  if (typeof source === "number") return typedInputs.has(inputs) ? source : undefined;
   return Object.fromEntries(
-    Object.keys(entered).map((name) => [name, selectChangedValues(source[name], entered[name], initial[name])]),
+    Object.keys(inputs).map((name) => [name, selectTypedValues(source[name], inputs[name], typedInputs)]),
   );
 }
 
@@ -45,13 +46,22 @@ function openPolicyDialog(policy) {
     "What a guest must upload for each further edit.",
   );
   let seenPolicy = policy;
-  openDialog("Change policy", [allowance.element, priceField, memberRate.element], async () => {
+  /** The inputs that were typed in. They count as changed even with their first value, which may be outdated. */
+  const typedInputs = new Set();
+  const fields = [allowance.element, priceField, memberRate.element];
+  for (const field of fields) field.addEventListener("input", (event) => typedInputs.add(event.target));
+  openDialog("Change policy", fields, async () => {
     const entered = {
       guest_allowance: allowance.getRate(),
       endorsement_price_bytes: Math.round(price.valueAsNumber * BYTES_PER_MEGABYTE),
       member_rate: memberRate.getRate(),
     };
-    const [changes, expected] = [entered, seenPolicy].map((source) => selectChangedValues(source, entered, policy));
+    const inputs = {
+      guest_allowance: allowance.inputs,
+      endorsement_price_bytes: price,
+      member_rate: memberRate.inputs,
+    };
+    const [changes, expected] = [entered, seenPolicy].map((source) => selectTypedValues(source, inputs, typedInputs));
     try {
       await sendJson("PATCH", "/v1/policy", { ...changes, expected });
     } catch (error) {

@@ -39,6 +39,54 @@ fn policy_dialog_keeps_newer_values() -> Result<()> {
 }
 
 #[test]
+fn policy_dialog_sends_a_typed_value_that_equals_its_first_one() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let set_burst = |burst: u32| {
+                let change = json!({ "member_rate": { "per_minute": 55, "burst": burst } });
+                scenario.call_api(MODERATOR, "PATCH", "/v1/policy", Some(change))
+            };
+            set_burst(77)?;
+            let browser = scenario.show_route(MODERATOR, "/roles")?;
+            browser.press_control("Change policy")?;
+            browser.replace_text("member_burst", "88")?;
+            set_burst(66)?;
+            browser.press_control("Change policy")?;
+            browser.wait_for_text("The policy has changed meanwhile")?;
+            browser.replace_text("member_burst", "77")?;
+            browser.press_control("Change policy")?;
+            super::webdriver::retry_until_ok(|| {
+                let policy = scenario.call_api(MODERATOR, "GET", "/v1/policy", None)?;
+                anyhow::ensure!(policy["member_rate"]["burst"] == 77, "{policy}");
+                Ok(())
+            })
+        }],
+    )
+}
+
+#[test]
+fn form_keeps_the_line_breaks_of_a_changed_synopsis() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "synopsis": "One.\r\nTwo." }))?;
+            let route = scenario.get_video_route(0);
+            let browser = scenario.show_route(MODERATOR, &format!("{route}/edit"))?;
+            browser.replace_text("synopsis", "One.\nThree.")?;
+            browser.press_control("Publish")?;
+            let synopsis = super::webdriver::retry_until_ok(|| {
+                let winner = scenario.call_api(MODERATOR, "GET", &format!("/v1{route}"), None)?;
+                anyhow::ensure!(winner["synopsis"].to_string().contains("Three"), "{winner}");
+                Ok(winner["synopsis"].clone())
+            })?;
+            assert_eq!(synopsis, "One.\r\nThree.");
+            Ok(())
+        }],
+    )
+}
+
+#[test]
 fn role_dialog_lifts_no_unseen_block() -> Result<()> {
     run_scenario(
         ROLES,
