@@ -27,7 +27,7 @@ const DEFAULT_PAGE_LENGTH: usize = 50;
 pub(super) const MAX_PAGE_LENGTH: usize = 1000;
 /// The pause before an edit is submitted again to a store that is catching up.
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// Members of a `GET` reply that a client may send back unchanged. They have no effect.
+/// Members of a `GET` reply that a client may send back unchanged. None is published.
 const READ_ONLY_FIELDS: &[&str] = &[
     "original",
     "restored_edit_id",
@@ -88,6 +88,19 @@ pub(super) struct StoredDocument {
 pub(super) type EditReply = ApiResult<(StatusCode, Json<EditStatusDocument>)>;
 
 impl EditBody {
+    /// In a `GET` reply that is sent back, `parent` is that of the version which the client has seen.
+    /// If that version is the winner, this makes it the precondition.
+    async fn adopt_seen_version(&mut self, state: &ApiState, video: VideoId) -> ApiResult<()> {
+        if let Some(seen_id) = (self.other_fields.get("edit_id")).filter(|_| self.parent.is_some())
+            && let Some(winner) = state.get_winner(video).await?
+            && *seen_id == json!(winner.version_id())
+            && self.parent == winner.parent()
+        {
+            self.parent = Some(winner.version_id());
+        }
+        Ok(())
+    }
+
     /// Refuses a misspelled field, which would otherwise erase or keep the wrong text.
     fn into_request(self, video: VideoId, change: Change) -> ApiResult<EditRequest> {
         let mut names = self.other_fields.keys();
@@ -147,6 +160,7 @@ async fn put_video(
     readable: Readable,
     JsonBody(mut body): JsonBody<EditBody>,
 ) -> EditReply {
+    body.adopt_seen_version(&state, video).await?;
     let change = Change::Replace {
         title: (body.title.take())
             .ok_or_else(|| Problem::bad_request("missing field \"title\""))?,
@@ -164,6 +178,7 @@ async fn patch_video(
     readable: Readable,
     JsonBody(mut body): JsonBody<EditBody>,
 ) -> EditReply {
+    body.adopt_seen_version(&state, video).await?;
     let is_empty = body.title.is_none()
         && body.tags.is_none()
         && body.synopsis.is_none()

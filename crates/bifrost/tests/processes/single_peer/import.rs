@@ -68,6 +68,23 @@ fn changed_export_replaces_only_the_version_that_it_came_from() {
 }
 
 #[test]
+fn changed_reply_of_a_read_is_based_on_its_version() {
+    let peer = TestPeer::start_founder();
+    for title in ["Tide", "Tides"] {
+        peer.send_json("PUT", VIDEO_PATH, json!({ "title": title }));
+    }
+    let mut reply = peer.get_json(VIDEO_PATH);
+    peer.send_json("PUT", VIDEO_PATH, reply.clone())
+        .assert_problem(400, "nothing to change");
+    reply["title"] = json!("Tide Pools");
+    peer.send_json("PUT", VIDEO_PATH, reply.clone());
+    assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide Pools");
+    reply["title"] = json!("Outdated");
+    peer.send_json("PUT", VIDEO_PATH, reply)
+        .assert_problem(409, "");
+}
+
+#[test]
 fn blank_titles_repeated_tags_and_unchanged_forms_make_no_version() {
     let peer = TestPeer::start_founder();
     let import = |title: &str| {
