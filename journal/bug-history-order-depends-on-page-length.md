@@ -6,8 +6,13 @@
 
 **Cause.** Pages are fetched and cut by rank, and then sorted by version.
 
-**Fix.** Open. Cutting the pages from windows of 1,000 edits was undone, because a tester showed it to be worse: neighbors with an upload
-limit answered too late, so the history ended after its winner, and new edits shifted the window and repeated versions. Peers would have to
-serve versions by generation.
+**Fix.** Cutting the pages from windows of 1,000 edits was undone once, because a tester showed it to be worse: neighbors with an upload
+limit answered too late, so the history ended after its winner, and new edits shifted the window and repeated versions. The second attempt removes
+both causes. A lookup [waits for slow neighbors](bug-history-short-with-slow-neighbors.md), and the cursor names the window's lowest rank and the last
+listed version, not an offset. Only a restored video uses windows.
 
-**Test.** Expected to fail: `history_has_one_order_for_every_page_length`.
+Listing everything by rank would be simpler, but puts a long run of rolled-back spam above the edits that followed the rollback. Serving versions by
+generation would order a history of any length, but needs another request, and the relations depend on the order by rank.
+
+**Test.** `history_has_one_order_for_every_page_length`, `new_edits_between_pages_repeat_no_version_of_a_restored_video`, and
+`random_pages_have_every_item_once_after_rollbacks_and_undos`, which compares the order again.

@@ -10,6 +10,6 @@
 generation on which a child builds.
 
 The test first also required the same order for every page length. That failed: pages are cut by rank and sorted by version, and the two
-differ after several rollbacks. Every entry is still on exactly one page, which is what it now requires of a history.
+differ after several rollbacks. That was [fixed later](bug-history-order-depends-on-page-length.md).
 
 **Test.** `random_pages_have_every_item_once_after_rollbacks_and_undos`.

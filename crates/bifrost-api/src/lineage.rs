@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
-    Body, EditId, MAX_COMPARED_VERSION_COUNT, Rank, VerifiedEdit, is_change_included,
-    is_change_inherited, is_change_redundant, is_protection_missing,
+    Body, EditId, MAX_COMPARED_VERSION_COUNT, Rank, RoleTable, VerifiedEdit, is_change_included,
+    is_change_redundant, is_protection_missing,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,12 +24,12 @@ pub(crate) enum Relation {
     /// It lost to a concurrent edit, and its change is not in the winner.
     Conflict,
     Revoked,
-    /// No reachable peer has its parent, or the versions between it and the winner.
+    /// The available versions do not show whether its change was merged.
     Unknown,
 }
 
 /// What the higher pages say about the lower ones.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     next_ancestor: Option<EditId>,
     /// The links to edits that are not listed yet.
@@ -46,48 +46,64 @@ struct MergeLink {
     /// The edit that the merge names. One reapplication also covers the edits of its author on which
     /// that edit builds, except the conflicts.
     named_id: EditId,
+    /// Whether the merge is revoked, or awaits review again. Its successors may still have the change.
+    is_revoked: bool,
 }
 
 impl MergeLink {
-    fn from_ancestor(ancestor: &VerifiedEdit) -> Option<Self> {
+    fn from_ancestor(ancestor: &VerifiedEdit, roles: &RoleTable) -> Option<Self> {
         let edit_id = get_repeated_id(ancestor)?;
         Some(Self {
             edit_id,
             merge_id: ancestor.id(),
             named_id: edit_id,
+            is_revoked: !roles.check_edit(ancestor).is_valid_if_stored(),
         })
     }
 
-    /// Returns whether the merge has the change from `base` to `edit`, or its correction by the
-    /// named edit. If `is_rejected`, the merge must itself have made that change.
-    fn has_change(
+    /// Returns `Concurrent` if the merge made the change from `base` to `edit`, and `Unknown` if it merely
+    /// has that text, or its correction by the named edit. A rejected edit counts only uncorrected.
+    fn classify_change(
         &self,
         base: &Body,
         edit: &VerifiedEdit,
         is_rejected: bool,
         read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
-    ) -> bool {
-        let Some(merge) = read_edit(self.merge_id) else {
-            return false;
-        };
+    ) -> Option<Relation> {
+        let merge = read_edit(self.merge_id)?;
         let [parent, previous] = [edit, &merge].map(|child| read_edit(child.parent()?));
-        let corrected = read_edit(self.named_id)
-            .filter(|_| !is_rejected)
-            .map(|named| select_changed_fields(base, &edit.body, &named.body));
-        !is_protection_missing(edit, parent.as_ref(), &merge)
-            && [&edit.body].into_iter().chain(&corrected).any(|own| {
-                !is_rejected && is_change_redundant(base, own, &merge.body)
-                    || is_change_included(base, own, &merge.body)
-                        && previous
-                            .as_ref()
-                            .is_some_and(|previous| !is_change_included(base, own, &previous.body))
-            })
+        if is_protection_missing(edit, parent.as_ref(), &merge) {
+            return None;
+        }
+        let has_change =
+            |own: &Body, version: &VerifiedEdit| is_change_included(base, own, &version.body);
+        if has_change(&edit.body, &merge) {
+            let is_made = previous.is_some_and(|previous| !has_change(&edit.body, &previous));
+            return Some(match is_made && !self.is_revoked {
+                true => Relation::Concurrent,
+                false => Relation::Unknown,
+            });
+        }
+        let named = read_edit(self.named_id).filter(|_| !is_rejected)?;
+        has_change(
+            &select_changed_fields(base, &edit.body, &named.body),
+            &merge,
+        )
+        .then_some(Relation::Unknown)
     }
 }
 
 /// Returns the edit that `edit` reapplies or accepts.
 fn get_repeated_id(edit: &VerifiedEdit) -> Option<EditId> {
     edit.original().or_else(|| edit.get_accepted_id())
+}
+
+/// Returns the parent of `version` if that is the edit `id`, and otherwise `id`.
+fn follow_parent(id: Option<EditId>, version: &VerifiedEdit) -> Option<EditId> {
+    match id == Some(version.id()) {
+        true => version.parent(),
+        false => id,
+    }
 }
 
 /// Follows `links`, the last one first, to all losing edits that they cover, and lists them by edit.
@@ -154,10 +170,13 @@ impl Lineage {
         }
     }
 
-    /// Lists the versions that belong on the next pages even if they are revoked.
-    pub fn list_required_ids(&self) -> Vec<EditId> {
-        let parent_ids = self.missing_parents.iter().rev().map(|(id, _)| *id);
-        self.next_ancestor.into_iter().chain(parent_ids).collect()
+    /// Lists the versions that belong below `versions`, the next ones, even if they are revoked.
+    pub fn list_required_ids(&self, versions: &[VerifiedEdit]) -> Vec<EditId> {
+        let mut lineage = self.clone();
+        lineage.collect_parents(versions);
+        let ancestor_id = versions.iter().fold(self.next_ancestor, follow_parent);
+        let parent_ids = lineage.missing_parents.iter().rev().map(|(id, _)| *id);
+        ancestor_id.into_iter().chain(parent_ids).collect()
     }
 
     /// Returns the parents of `versions` and those that the higher pages lacked, as in `missing_parents`.
@@ -177,10 +196,6 @@ impl Lineage {
 
     /// Returns the first ancestor that `versions` lack, if any of them are below its child.
     pub fn find_missing_ancestor(&self, versions: &[VerifiedEdit]) -> Option<EditId> {
-        let follow_parent = |id, version: &VerifiedEdit| match id == Some(version.id()) {
-            true => version.parent(),
-            false => id,
-        };
         let (last_version, versions) = versions.split_last()?;
         (versions.iter().fold(self.next_ancestor, follow_parent))
             .filter(|id| *id != last_version.id())
@@ -202,6 +217,7 @@ impl Lineage {
         versions: &[VerifiedEdit],
         winner: Option<&VerifiedEdit>,
         other_versions: &[VerifiedEdit],
+        roles: &RoleTable,
         read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
         is_rejected: impl Fn(&VerifiedEdit) -> bool,
     ) -> Vec<Relation> {
@@ -226,13 +242,17 @@ impl Lineage {
                 .take(MAX_COMPARED_VERSION_COUNT),
         );
         let mut ancestor_ids = BTreeSet::from_iter(ancestors.iter().map(VerifiedEdit::id));
-        let mut links = Vec::from_iter(ancestors.iter().filter_map(MergeLink::from_ancestor));
+        let mut links = Vec::from_iter(
+            ancestors
+                .iter()
+                .filter_map(|ancestor| MergeLink::from_ancestor(ancestor, roles)),
+        );
         links.append(&mut self.merge_links);
         let are_below_gap = Vec::from_iter(versions.iter().map(|version| {
             if self.next_ancestor == Some(version.id()) {
                 self.next_ancestor = version.parent();
                 ancestor_ids.insert(version.id());
-                links.extend(MergeLink::from_ancestor(version));
+                links.extend(MergeLink::from_ancestor(version, roles));
             }
             self.next_ancestor
                 .is_some_and(|id| !fetched_versions.contains_key(&id))
@@ -248,7 +268,7 @@ impl Lineage {
             };
             if ancestor_ids.contains(&version.id()) {
                 return Relation::Ancestor;
-            } else if links().any(|link| link.edit_id == link.named_id) {
+            } else if links().any(|link| link.edit_id == link.named_id && !link.is_revoked) {
                 return Relation::Concurrent;
             }
             let parent = version.parent().and_then(read_edit);
@@ -259,18 +279,26 @@ impl Lineage {
                 .as_ref()
                 .map_or_else(Body::absent, |parent| parent.body.clone());
             let is_rejected = is_rejected(version);
-            let compared_count = if is_rejected { 1 } else { ancestors.len() };
-            let bodies = ancestors[..compared_count]
-                .iter()
-                .map(|ancestor| ancestor.body.clone());
-            let is_merged = links()
-                .any(|link| link.has_change(&base, version, is_rejected, read_edit))
-                || !is_protection_missing(version, parent.as_ref(), winner)
-                    && is_change_inherited(&base, &version.body, bodies);
-            match (is_merged, is_below_gap) {
-                (true, _) => Relation::Concurrent,
-                (false, true) => Relation::Unknown,
-                (false, false) => Relation::Conflict,
+            let link_relations =
+                Vec::from_iter(links().filter_map(|link| {
+                    link.classify_change(&base, version, is_rejected, read_edit)
+                }));
+            let is_in_winner = |has_change: fn(&Body, &Body, &Body) -> bool| {
+                !is_protection_missing(version, parent.as_ref(), winner)
+                    && has_change(&base, &version.body, &winner.body)
+            };
+            // The author's peer reports a redundant change as included, and no change that the winner
+            // lacks. Between the two, its outcome depends on what only that peer knows. Below a gap, the
+            // version can also be an ancestor.
+            if link_relations.contains(&Relation::Concurrent)
+                || !is_below_gap && is_in_winner(is_change_redundant)
+            {
+                Relation::Concurrent
+            } else if is_below_gap || !link_relations.is_empty() || is_in_winner(is_change_included)
+            {
+                Relation::Unknown
+            } else {
+                Relation::Conflict
             }
         };
         let relations = versions

@@ -14,6 +14,7 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{Limits, MAX_BODY_BYTES, serve_connections};
+use crate::listed_ids::ListedIds;
 use crate::session_key::SessionKey;
 use crate::state::ApiState;
 use crate::{guard, problem, routes};
@@ -150,9 +151,9 @@ impl ApiListener {
     }
 
     /// Answers requests until the returned future is dropped.
-    pub async fn serve(self, node: NodeHandle) -> io::Result<()> {
+    pub async fn serve(self, node: NodeHandle, data_directory: &Path) -> io::Result<()> {
         let token = self.endpoint.token.as_str().into();
-        let state = ApiState::new(node, self.endpoint.token);
+        let state = ApiState::new(node, self.endpoint.token, ListedIds::load(data_directory));
         let router = routes::create_router()
             .layer(middleware::from_fn_with_state(
                 state.clone(),

@@ -43,10 +43,10 @@ struct SharedState {
 }
 
 impl ApiState {
-    pub fn new(node: NodeHandle, token: String) -> Self {
+    pub fn new(node: NodeHandle, token: String, listed_ids: ListedIds) -> Self {
         Self(Arc::new(SharedState {
             scanner: Arc::new(node.get_reader().create_scanner().into()),
-            listed_ids: ListedIds::default(),
+            listed_ids,
             node,
             token,
             ready_lease_end: AtomicU64::new(0),

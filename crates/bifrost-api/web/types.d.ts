@@ -60,6 +60,7 @@ interface HistoryEntry extends Version {
 
 interface HistoryPage {
   versions: HistoryEntry[];
+  incomplete: boolean;
   next_cursor: string | null;
 }
 

@@ -1,6 +1,5 @@
 //! A video's history, and returning to one of its versions.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -15,12 +14,13 @@ use bifrost_protocol::sync::{
     HistoryPage, HistoryQuery, HistoryScope, format_revert_summary, is_revert_summary,
 };
 use bifrost_record::{
-    EditId, MAX_COMPARED_VERSION_COUNT, Rank, RecordId, RoleTable, VerifiedEdit, VideoKey,
+    EditId, MAX_COMPARED_VERSION_COUNT, RecordId, RoleTable, VerifiedEdit, VideoKey,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::edits::{fetch_edit, find_edit};
+use super::history_window::{HistoryCursor, get_last_rank};
 use super::merge::{EditOptions, publish_body};
 use super::moderation_log::describe_cause;
 use super::videos::{EditReply, MAX_PAGE_LENGTH, PageQuery, SaveQuery};
@@ -91,12 +91,7 @@ async fn fetch_related_versions(
     page: &HistoryPage,
 ) -> ApiResult<Vec<VerifiedEdit>> {
     let mut versions = Vec::new();
-    let last_rank = page
-        .versions
-        .last()
-        .filter(|_| page.has_more)
-        .map(|edit| *edit.rank());
-    for before in [None].into_iter().chain(last_rank.map(Some)) {
+    for before in [None].into_iter().chain(get_last_rank(page).map(Some)) {
         let query = HistoryQuery {
             key,
             before,
@@ -136,21 +131,33 @@ async fn list_history(
     Query(cursor): Query<CursorQuery>,
     Query(LocalQuery { local }): Query<LocalQuery>,
 ) -> ApiResult<Json<Value>> {
-    let (before, lineage) = cursor.parse::<(Rank, Lineage)>()?.unzip();
+    let cursor = cursor.parse::<HistoryCursor>()?;
+    let is_first_page = cursor.is_none();
     if !local {
         state.wait_until_current(video).await?;
     }
     let (key, limit) = (video.compute_key(), page_query.get_limit());
     // The winner is read first, so that the page has every stored version below it.
     let winner = state.get_winner(video).await?;
-    let mut lineage = lineage.unwrap_or_else(|| Lineage::new(winner.as_ref()));
-    let scope = if local {
-        HistoryScope::Local
-    } else {
-        HistoryScope::All(lineage.list_required_ids())
+    let cursor = cursor.unwrap_or_else(|| HistoryCursor {
+        before: None,
+        lineage: Lineage::new(winner.as_ref()),
+        position: None,
+    });
+    let mut lineage = cursor.lineage.clone();
+    let is_restored =
+        cursor.position.is_some() || winner.as_ref().is_none_or(|winner| winner.generation() > 0);
+    let page = match is_restored {
+        true => cursor.fetch_window(&state, key, local).await?,
+        false => cursor.fetch_edits(&state, key, &[], limit, local).await?,
     };
-    let page = fetch_page(&state, HistoryQuery { key, before, limit }, scope).await?;
-    if winner.is_none() && page.versions.is_empty() && before.is_none() {
+    if winner.is_none() && page.versions.is_empty() && is_first_page {
+        if page.is_incomplete {
+            let detail = format!(
+                "this peer has no version of video {video}, and some neighbors did not answer in time"
+            );
+            return Err(Problem::not_found(detail).with_extensions(json!({ "incomplete": true })));
+        }
         return Err(SubmitError::NotFound(video).into());
     }
     let next_ancestor = match lineage.find_missing_ancestor(&page.versions) {
@@ -159,7 +166,7 @@ async fn list_history(
     };
     let mut other_versions = Vec::from_iter(next_ancestor);
     if !local
-        && (page.has_more || before.is_some())
+        && (page.has_more || cursor.before.is_some())
         && winner
             .as_ref()
             .is_some_and(|winner| lineage.has_losing_version(&page.versions, winner))
@@ -171,7 +178,6 @@ async fn list_history(
     let reply_state = state.clone();
     let create_reply = move |reader: &bifrost_store::CatalogReader| {
         // A restoration can be stored long after the edit beside which it is listed.
-        let is_restored = winner.as_ref().is_none_or(|winner| winner.generation() > 0);
         let stored_count = if is_restored { MAX_PAGE_LENGTH } else { limit };
         let parents = lineage.collect_parents(&page.versions);
         let stored_versions: BTreeMap<_, _> =
@@ -186,10 +192,11 @@ async fn list_history(
             &page.versions,
             winner.as_ref(),
             &other_versions,
+            &roles,
             read_edit,
             |edit| outcomes.is_rejected(edit),
         );
-        let first_entry = winner.clone().filter(|_| before.is_none());
+        let first_entry = winner.clone().filter(|_| is_first_page);
         let mut entries = Vec::from_iter(first_entry.map(|winner| (winner, Relation::Current)));
         for (edit, mut relation) in page.versions.iter().zip(relations) {
             if !roles.check_edit(edit).is_valid_if_stored() {
@@ -200,10 +207,18 @@ async fn list_history(
             {
                 // It is about to be shown.
                 continue;
-            } else if matches!(relation, Relation::Concurrent | Relation::Conflict)
+            } else if relation != Relation::Ancestor
                 && let Some(report) = outcomes.get_outcome(edit, winner.as_ref())?
             {
                 relation = match report.outcome {
+                    // It may be an ancestor, unless it has been reapplied or is a conflict.
+                    outcome
+                        if relation == Relation::Unknown
+                            && outcome != Outcome::Conflict
+                            && report.reapplied_as.is_none() =>
+                    {
+                        relation
+                    }
                     Outcome::Included | Outcome::Reapplied => Relation::Concurrent,
                     // That is also the outcome of a dismissed conflict.
                     Outcome::Changed if report.reapplied_as.is_none() => relation,
@@ -222,11 +237,12 @@ async fn list_history(
                 .filter(|version| !is_listed(version));
             entries.extend(versions.map(|version| (version, relation)));
         }
-        entries.sort_by_key(|(version, relation)| {
-            Reverse((*relation == Relation::Current, version.version()))
-        });
+        let entry_limit = if is_restored { limit } else { usize::MAX };
+        let next_cursor =
+            cursor.cut_page(&mut entries, entry_limit, &page, winner.as_ref(), lineage);
+        (reply_state.get_listed_ids())
+            .record_versions(entries.iter().map(|(version, _)| version.into()));
         let documents = entries.iter().map(|(version, relation)| {
-            reply_state.get_listed_ids().record_version(version);
             let stored = stored_versions.get(&version.version_id());
             let revocation_id = find_revocation(version, &known_versions, &roles);
             HistoryDocument {
@@ -238,10 +254,10 @@ async fn list_history(
                 position: stored.map(|stored| stored.position),
             }
         });
-        let last_version = page.versions.last().filter(|_| page.has_more);
         ApiResult::Ok(Json(json!({
             "versions": documents.collect::<Vec<_>>(),
-            "next_cursor": last_version.map(|edit| format_cursor(&(*edit.rank(), lineage))),
+            "next_cursor": next_cursor.as_ref().map(format_cursor),
+            "incomplete": page.is_incomplete,
         })))
     };
     state.read_blocking(create_reply).await

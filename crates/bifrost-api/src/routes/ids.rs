@@ -21,6 +21,8 @@ use crate::state::ApiState;
 
 /// Limit on the matches that the reply to an ambiguous prefix lists.
 const MAX_MATCH_COUNT: usize = 5;
+/// A prefix of this length matches no other id by chance.
+const MIN_SAFE_DIGIT_COUNT: usize = 16;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new().route("/v1/ids/{prefix}", get(resolve_prefix))
@@ -197,10 +199,22 @@ async fn resolve_prefix(
     if !set.is_collision_free() && !is_local {
         state.wait_until_ready().await?;
     }
-    for ids in state.get_listed_ids().lock_versions().iter() {
+    let has_listed_kind = (set.kinds.iter()).any(|kind| matches!(kind, IdKind::Key | IdKind::Edit));
+    if has_listed_kind
+        && set.text.len() < MIN_SAFE_DIGIT_COUNT
+        && state.get_listed_ids().is_incomplete()
+    {
+        let detail = format!(
+            "the prefix {} may be ambiguous, because the ids that histories listed before the restart could not be written to disk; pass at least {MIN_SAFE_DIGIT_COUNT} digits",
+            set.text
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, "ambiguous_id", detail)
+            .with_extensions(json!({ "matches": [] })));
+    }
+    state.get_listed_ids().visit_versions(|ids| {
         set.add_id(IdKind::Edit, &ids.version_id.0);
         set.add_keys(ids.endorser.into_iter().chain([ids.author]));
-    }
+    });
     let search = state.call(move |peer| {
         set.search_peer(peer)
             .map(|()| (set, peer.get_roles().clone()))

@@ -20,12 +20,14 @@ use axum::{Json, Router};
 use bifrost_protocol::custody::{
     ImportOptions, ImportOutcome, ImportRow, MAX_BATCH_EDITS, SubmitError,
 };
+use bifrost_record::VideoKey;
 use bifrost_store::CatalogReader;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep};
 
+use super::removed_videos::fetch_removed_keys;
 use crate::catalog_file::{FileError, FileReader, Format};
 use crate::problem::ApiResult;
 use crate::state::ApiState;
@@ -136,8 +138,9 @@ async fn import_catalog(
         true => Poll::Ready(None),
         false => receiver.poll_recv(context),
     });
+    let removed_keys = OnceCell::new();
     let mut results = chunks
-        .map(|chunk| import_chunk(&state, &query, chunk, has_failed))
+        .map(|chunk| import_chunk(&state, &query, chunk, &removed_keys, has_failed))
         .buffered(CONCURRENT_CHUNK_COUNT);
     let mut report = ImportReport {
         dry_run: query.dry_run,
@@ -204,9 +207,15 @@ fn parse_file(
 async fn import_chunk(
     state: &ApiState,
     query: &ImportQuery,
-    chunk: Chunk,
+    mut chunk: Chunk,
+    removed_keys: &OnceCell<BTreeSet<VideoKey>>,
     has_failed: &AtomicBool,
 ) -> (Vec<(u64, ImportOutcome)>, ApiResult<()>) {
+    if !query.overwrite
+        && let Err(problem) = skip_removed_rows(state, &mut chunk, removed_keys).await
+    {
+        return (chunk.outcomes, Err(problem));
+    }
     let mut row_outcomes = Vec::new();
     let result = import_rows(
         state,
@@ -224,6 +233,31 @@ async fn import_chunk(
     outcomes.extend(chunk.lines.into_iter().zip(row_outcomes));
     outcomes.sort_by_key(|(line, _)| *line);
     (outcomes, result)
+}
+
+/// Skips the exported rows whose descriptions a revocation has removed before this peer held them.
+async fn skip_removed_rows(
+    state: &ApiState,
+    chunk: &mut Chunk,
+    removed_keys: &OnceCell<BTreeSet<VideoKey>>,
+) -> ApiResult<()> {
+    let is_absent = |row: &ImportRow| {
+        row.base.is_some() && matches!(state.get_reader().try_get_winner(&row.video), Ok(None))
+    };
+    if !removed_keys.initialized() && !chunk.rows.iter().any(is_absent) {
+        return Ok(());
+    }
+    let removed_keys = (removed_keys.get_or_try_init(|| fetch_removed_keys(state))).await?;
+    let rows = std::mem::take(&mut chunk.rows);
+    for (row, line) in rows.into_iter().zip(std::mem::take(&mut chunk.lines)) {
+        if removed_keys.contains(&row.video.compute_key()) && is_absent(&row) {
+            chunk.outcomes.push((line, ImportOutcome::Skipped));
+        } else {
+            chunk.rows.push(row);
+            chunk.lines.push(line);
+        }
+    }
+    Ok(())
 }
 
 /// Appends the outcome of each row to `outcomes`, waiting for the store and the grant's rate.

@@ -128,10 +128,19 @@ impl TextFields {
         {
             deduplicate_tags(tags);
         }
-        if self.title.is_some() && self.tags.is_some() && self.synopsis.is_some() {
-            return Ok((self.apply_to(edit.body.clone()), Vec::new()));
-        }
         let other = winner.map_or_else(Body::absent, |winner| winner.body.clone());
+        if self.title.is_some() && self.tags.is_some() && self.synopsis.is_some() {
+            // A whole text needs no merge, but a form sends the merged one unless the user changes it.
+            let body = self.apply_to(edit.body.clone());
+            let resolution = (compute_resolution(state, edit.clone(), other, true)
+                .await
+                .ok())
+            .filter(|resolution| resolution.merge.body.has_equal_text(&body));
+            return Ok((
+                body,
+                resolution.map_or_else(Vec::new, |resolution| resolution.ancestor_ids),
+            ));
+        }
         let Resolution {
             merge,
             mut ancestor_ids,

@@ -239,6 +239,8 @@ export function renderVideoPage(page) {
       renderHeading(current ? formatTitle(current) : "Unknown video", null, actions),
       winner ? renderWinner(winner) : renderAbsence(current),
       entries.length > 0 && [h("h2", {}, "History"), h("ol", { class: "card list" }, entries)],
+      history?.incomplete &&
+        renderNotice("warning", "Some neighbors did not answer in time, so versions may be missing."),
       renderCursorPager(page, history?.next_cursor ?? null),
     ];
   };

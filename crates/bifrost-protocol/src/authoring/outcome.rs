@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit, VideoKey};
 use serde::{Deserialize, Serialize};
 
-use super::ancestry::{Ancestry, FetchedHistory};
+use super::ancestry::{Ancestry, Descent, FetchedHistory};
 use super::imported_edits::list_imported_edits;
 use super::own_edit::OwnEdit;
 use super::table::{
@@ -116,6 +116,11 @@ impl OutcomeReader {
             State::Revoked => Outcome::Revoked,
             _ if is_included && reapplied_as.is_some() => Outcome::Reapplied,
             _ if is_included => Outcome::Included,
+            State::Rejected
+                if winner.is_some_and(|winner| self.is_published_below(&own, winner)) =>
+            {
+                Outcome::Changed
+            }
             State::Rejected => Outcome::Rejected,
             State::Conflict(cause) => {
                 conflict = Some(cause);
@@ -167,6 +172,22 @@ impl OutcomeReader {
             reapplied_as,
             decision: own.decision,
         }))
+    }
+
+    /// Returns whether `winner` descends from a valid attempt of `own`, which no rejection takes back.
+    fn is_published_below(&self, own: &OwnEdit, winner: &VerifiedEdit) -> bool {
+        let fetched = FetchedHistory::default();
+        let mut ancestry = Ancestry::new(&*self.reader, &fetched, winner.into());
+        (own.get_complete_reapplications()
+            .iter()
+            .chain([&own.edit.id()]))
+        .filter_map(|id| self.reader.get_edit(id).ok()?)
+        .filter(|attempt| self.roles.check_edit(attempt).is_valid_if_stored())
+        .any(|attempt| {
+            let descent =
+                ancestry.find_ancestor(attempt.rank(), |node| node.rank == *attempt.rank());
+            matches!(descent, Descent::Found(_))
+        })
     }
 
     /// Returns whether `winner` awaits its examination, and is not known to descend from `edit`.

@@ -19,7 +19,7 @@ use crate::message::sync::{ArchiveMessage, HistoryQuery, Request};
 use crate::requests::RequestTable;
 use crate::routes::PeerRoute;
 use crate::store::StoreError;
-use crate::{Context, LinkId};
+use crate::{Context, Instant, LinkId};
 
 /// Limit on the lookups that ask other peers at once. Further ones read only the store, and say so.
 const MAX_LOOKUP_COUNT: usize = 16;
@@ -27,6 +27,8 @@ const MAX_LOOKUP_COUNT: usize = 16;
 const MAX_SOURCE_COUNT: usize = 12;
 /// The wait for the answers of one stage, which covers a search for the archive peers.
 const STAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The further wait for late answers, if the page is known to need them.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The peers that a lookup asks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +52,12 @@ struct HistoryLookup {
     stages: Vec<Vec<LinkId>>,
     /// The neighbors of the current stage that have not answered.
     awaited_links: Vec<LinkId>,
+    /// The neighbors of all stages so far whose requests are open.
+    open_links: Vec<LinkId>,
+    has_failed_request: bool,
+    has_answer: bool,
+    /// Set once all stages have ended.
+    late_answer_deadline: Option<Instant>,
     has_archive_answer: bool,
     /// The archive peers that were asked; `None` before the last stage.
     asked_archives: Option<Vec<PeerId>>,
@@ -57,6 +65,20 @@ struct HistoryLookup {
 }
 
 impl HistoryLookup {
+    fn has_open_request(&self) -> bool {
+        !self.open_links.is_empty()
+            || !self.has_archive_answer
+                && (self.asked_archives.as_ref()).is_some_and(|peers| !peers.is_empty())
+    }
+
+    /// Returns whether a user's page should wait for the slow sources. A silent one delays no page
+    /// that another has completed.
+    fn needs_late_answer(&self) -> bool {
+        self.required_id.is_none()
+            && self.has_open_request()
+            && (!self.has_answer || self.page.has_missing_parent())
+    }
+
     /// Returns whether the source behind `link`, or else an archive peer, may add revoked versions.
     fn includes_revoked(&self, context: &Context, link: Option<LinkId>) -> bool {
         self.required_id.is_none()
@@ -109,6 +131,10 @@ impl Synchronizer {
                     },
                     stages,
                     awaited_links: Vec::new(),
+                    open_links: Vec::new(),
+                    has_failed_request: false,
+                    has_answer: false,
+                    late_answer_deadline: None,
                     has_archive_answer: false,
                     asked_archives: None,
                     finish: Box::new(finish),
@@ -143,12 +169,24 @@ impl Synchronizer {
         if (lookup.required_id).is_some_and(|id| lookup.page.contains_version(&id))
             || links.is_empty() && !needs_archive
         {
+            let deadline =
+                *(lookup.late_answer_deadline).get_or_insert(context.now + LATE_ANSWER_TIMEOUT);
+            if lookup.needs_late_answer() && context.now < deadline {
+                lookup.awaited_links.clear();
+                self.histories.0.insert(number, lookup, deadline);
+                return context.schedule_expiry(Timer::Sync(SyncTimer::History), &self.histories.0);
+            }
             if !lookup.has_archive_answer {
                 // The routes may be broken, so the next lookup searches again.
                 (lookup.asked_archives.iter().flatten())
                     .for_each(|peer| context.remove_route(peer));
             }
-            return (lookup.finish)(self, context, Ok(lookup.page.into_page()));
+            let page = HistoryPage {
+                is_incomplete: !lookup.has_archive_answer
+                    && (lookup.has_failed_request || lookup.has_open_request()),
+                ..lookup.page.into_page()
+            };
+            return (lookup.finish)(self, context, Ok(page));
         }
         let make_request = |link: &LinkId| {
             lookup
@@ -158,6 +196,7 @@ impl Synchronizer {
         let requests = Vec::from_iter(links.iter().map(make_request));
         lookup.asked_archives = links.is_empty().then(Vec::new);
         lookup.awaited_links.clone_from(&links);
+        lookup.open_links.extend(&links);
         self.histories
             .0
             .insert(number, lookup, context.now + STAGE_TIMEOUT);
@@ -174,7 +213,12 @@ impl Synchronizer {
                     Ok(payload) => {
                         this.handle_versions_response(context, number, Some(link), payload)
                     }
-                    Err(_) => this.complete_history_request(context, number, Some(link)),
+                    Err(_) => {
+                        if let Some(lookup) = this.histories.0.get_mut(number) {
+                            lookup.has_failed_request = true;
+                        }
+                        this.complete_history_request(context, number, Some(link))
+                    }
                 },
             );
         }
@@ -234,6 +278,7 @@ impl Synchronizer {
                 match (response, this.histories.0.get_mut(number), link) {
                     (Ok(response), Some(lookup), _) => {
                         let includes_revoked = lookup.includes_revoked(context, link);
+                        lookup.has_answer = true;
                         lookup
                             .page
                             .add_response(response, &context.roles, includes_revoked);
@@ -257,7 +302,9 @@ impl Synchronizer {
         let Some(lookup) = self.histories.0.get_mut(number) else {
             return;
         };
-        let is_awaited = link.is_none_or(|link| lookup.awaited_links.contains(&link));
+        let is_awaited = lookup.late_answer_deadline.is_some()
+            || link.is_none_or(|link| lookup.awaited_links.contains(&link));
+        lookup.open_links.retain(|other| Some(*other) != link);
         lookup.awaited_links.retain(|other| Some(*other) != link);
         if is_awaited
             && lookup.awaited_links.is_empty()

@@ -27,6 +27,8 @@ pub struct HistoryPage {
     pub has_more: bool,
     /// Whether no other peer was asked, because too many lookups are in progress.
     pub is_throttled: bool,
+    /// Whether a source that may have further versions has not answered.
+    pub is_incomplete: bool,
 }
 
 /// The answer to a [`VersionsRequest`]. It is sent as one zstd frame.
@@ -234,6 +236,15 @@ impl PageBuilder {
         self.versions.keys().any(|rank| rank.id == *id)
     }
 
+    /// Returns whether the parent of a version is missing, and may belong on this page.
+    pub fn has_missing_parent(&self) -> bool {
+        let ids = BTreeSet::from_iter(self.versions.keys().map(|rank| rank.id));
+        (self.versions.values().rev().take(self.query.limit))
+            .take_while(|edit| Some(*edit.rank()) > self.min_covered_rank)
+            .filter_map(VerifiedEdit::parent)
+            .any(|id| !ids.contains(&id))
+    }
+
     pub fn into_page(self) -> HistoryPage {
         let has_more = self.min_covered_rank.is_some() || self.versions.len() > self.query.limit;
         let versions = (self.versions.into_values().rev().take(self.query.limit))
@@ -241,7 +252,7 @@ impl PageBuilder {
         HistoryPage {
             versions: versions.collect(),
             has_more,
-            is_throttled: false,
+            ..HistoryPage::default()
         }
     }
 }

@@ -11,7 +11,8 @@ use super::requests::RequestError;
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::message::Violation;
-use crate::message::sync::{RangePage, Request, apply_generation};
+use crate::message::sync::{MAX_ABSENCES_PER_PAGE, RangePage, Request, apply_generation};
+use crate::store::AbsencePage;
 use crate::{Context, LinkId};
 
 /// Limit on the lookups in progress. Further ones fail at once.
@@ -66,6 +67,36 @@ impl Synchronizer {
                 this.handle_version_answer(context, number, id, edit)
             });
         }
+    }
+
+    /// Lists the members to ask for absences, or else the guests; none before the first revocation.
+    pub(crate) fn list_absence_sources(&self, context: &Context) -> Vec<LinkId> {
+        let mut sources = self.list_version_sources(context);
+        let has_member = sources.iter().any(|link| context.is_member_link(*link));
+        sources.retain(|link| {
+            context.roles.get_epoch() > 0 && context.is_member_link(*link) == has_member
+        });
+        sources.truncate(MAX_VERSION_SOURCE_COUNT);
+        sources
+    }
+
+    pub(crate) fn fetch_absences(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        first_key: VideoKey,
+        finish: impl FnOnce(&mut Context, Option<AbsencePage>) + Send + 'static,
+    ) {
+        let request = Request::Absences { first_key };
+        self.send_sync_request(context, link, request, |_, context, response| {
+            let page = response
+                .ok()
+                .and_then(|payload| decode::<AbsencePage>(&payload).ok());
+            finish(
+                context,
+                page.filter(|page| page.generations.len() <= MAX_ABSENCES_PER_PAGE),
+            );
+        });
     }
 
     /// Gives `finish` the edit `id`, if the neighbor on `link` supplies it.

@@ -14,8 +14,8 @@ use super::remaining::compute_remaining_response;
 use crate::message::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
 use crate::message::sync::{
     ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_ABSENCES_PER_PAGE,
-    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES,
-    RangePage, ReferenceLists, Request, Served,
+    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RangePage,
+    ReferenceLists, Request, Served,
 };
 use crate::store::{StoreError, StoreReader};
 
@@ -52,12 +52,9 @@ impl Responder {
                 deferred_invites,
             } => self.pack_edits(*salt, items, *has_backlog, *accepts_model, deferred_invites)?,
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
-            Request::Versions(request) => compute_versions_response(
-                request,
-                &*self.reader,
-                &self.roles,
-                RESPONSE_TARGET_BYTES,
-            )?,
+            Request::Versions(request) => {
+                compute_versions_response(request, &*self.reader, &self.roles, self.target_bytes)?
+            }
             Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
             Request::VersionByPrefix(prefix) => encode(&self.reader.find_edit(*prefix).as_deref()),
             Request::Absences { first_key } => encode(

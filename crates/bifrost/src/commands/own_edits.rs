@@ -71,7 +71,10 @@ impl CursorPage {
         let cursor = self.cursor.unwrap_or_default();
         let path = format!("{path}limit={}&cursor={cursor}", self.limit);
         context.print(&context.connect()?.get(&path)?, |page| {
-            let text: String = list_items(&page[member]).iter().map(format_item).collect();
+            let mut text: String = list_items(&page[member]).iter().map(format_item).collect();
+            if page["incomplete"] == true {
+                text += "Some neighbors did not answer in time, so versions may be missing.\n";
+            }
             match page["next_cursor"].as_str() {
                 Some(cursor) => format!("{text}For the next page, add --cursor {cursor}"),
                 None if text.is_empty() => "None".to_owned(),

@@ -81,7 +81,7 @@ async fn run_peer(
         "the peer is running"
     );
     let result = tokio::select! {
-        result = listener.serve(handle) => result.context("the API failed"),
+        result = listener.serve(handle, data_directory) => result.context("the API failed"),
         result = wait_for_stdin_close(), if should_watch_stdin => result,
         _ = terminate_signal.recv() => Ok(()),
         _ = interrupt_signal.recv() => Ok(()),

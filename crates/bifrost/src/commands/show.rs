@@ -44,8 +44,21 @@ impl Show {
             Some(id) => format!("/v1/edits/{id}?local={is_local}"),
             None => format!("/v1/videos/{video}?local={is_local}"),
         };
-        let version = context.connect()?.get(&path)?;
-        if self.edit_id.is_some() && version["video_id"] != video.to_string().as_str() {
+        let client = context.connect()?;
+        let version = client.get(&path)?;
+        // The peer resolves both ids of a hybrid torrent to one.
+        let resolve_video = |id: &str| {
+            let page = client.get(&format!("/v1/videos/{id}/history?limit=1&local=true"));
+            page.map_or_else(
+                |_| id.into(),
+                |page| page["versions"][0]["video_id"].clone(),
+            )
+        };
+        let (video_id, edit_video_id) = (video.to_string(), format_value(&version["video_id"]));
+        if self.edit_id.is_some()
+            && edit_video_id != video_id
+            && resolve_video(&edit_video_id) != resolve_video(&video_id)
+        {
             let message = format!("the edit belongs to video {}", version["video_id"]);
             return Err(Failure::NotFound.with_message(message));
         }

@@ -2,11 +2,11 @@
 
 use bifrost_record::{EditId, PeerId, VerifiedEdit, VideoKey};
 
-use crate::Peer;
 use crate::message::sync::HistoryQuery;
 use crate::runtime::Callback;
-use crate::store::StoreError;
+use crate::store::{AbsencePage, StoreError};
 use crate::sync::{HistoryPage, HistoryScope, SyncProgress, SyncingCause, Warning};
+use crate::{LinkId, Peer};
 
 impl Peer {
     /// Returns whether [`Self::fetch_version`] would ask other peers.
@@ -45,6 +45,27 @@ impl Peer {
         self.sync
             .fetch_version(&mut self.context, id, |_, context, result| {
                 callback.invoke(context, result)
+            });
+        self.route_events();
+    }
+
+    /// Lists the links for [`Self::fetch_absences`].
+    pub fn list_absence_sources(&self) -> Vec<LinkId> {
+        self.sync.list_absence_sources(&self.context)
+    }
+
+    /// Asks the neighbor on `link` for the videos from `first_key` on that a revocation has left without
+    /// a winner. The result is `None` without an answer, and is not stored. `finish` may run within this call.
+    pub fn fetch_absences(
+        &mut self,
+        link: LinkId,
+        first_key: VideoKey,
+        finish: impl FnOnce(&mut Self, Option<AbsencePage>) + Send + 'static,
+    ) {
+        let callback = Callback::for_host(finish);
+        self.sync
+            .fetch_absences(&mut self.context, link, first_key, |context, page| {
+                callback.invoke(context, page)
             });
         self.route_events();
     }

@@ -2,10 +2,12 @@
 
 use std::sync::mpsc;
 
-use bifrost_protocol::sync::{HistoryQuery, HistoryScope};
-use bifrost_record::EditId;
+use bifrost_protocol::authoring::Outcome;
+use bifrost_protocol::sync::{HistoryPage, HistoryQuery, HistoryScope};
+use bifrost_record::{EditId, Target};
 
-use super::merging::set_title;
+use super::merging::{add_tag, change_body, get_outcome, get_report, set_title};
+use super::rollback::{make_rollback, start_rollback};
 use super::*;
 
 fn fetch_all_pages(
@@ -86,4 +88,73 @@ fn distant_archive_supplies_what_no_neighbor_has() {
         fetch_all_pages(&mut simulation, 11, HistoryScope::All(Vec::new()), 200),
         expected_ids
     );
+}
+
+/// Returns the page that a peer which has missed 100 long versions gets, after `slow_down` has affected
+/// all others, and the number of all versions.
+fn fetch_missed_page(slow_down: impl Fn(&mut Simulation, usize)) -> (HistoryPage, usize) {
+    let mut simulation = start_community(SimulationConfig::with_members(3, 5).with_catalog(1));
+    simulation.stop(4);
+    for number in 0..100_u8 {
+        let hashes = (0..20).map(|index| blake3::hash(&[number, index]).to_string());
+        change_body(&mut simulation, 1, |body| body.synopsis = hashes.collect());
+    }
+    simulation.run_for(seconds(120));
+    simulation.start(4);
+    simulation.run_for(seconds(20));
+    (0..4).for_each(|index| slow_down(&mut simulation, index));
+    let (sender, receiver) = mpsc::channel();
+    let query = HistoryQuery {
+        key: make_video(0).compute_key(),
+        before: None,
+        limit: 200,
+    };
+    simulation.call(4, |peer| {
+        peer.fetch_history(query, HistoryScope::All(Vec::new()), move |_, page| {
+            sender.send(page).unwrap()
+        })
+    });
+    simulation.run_for(seconds(20));
+    (receiver.try_recv().unwrap().unwrap(), 101)
+}
+
+#[test]
+fn page_waits_for_slow_neighbors() {
+    let (page, version_count) =
+        fetch_missed_page(|simulation, index| simulation.set_bandwidth(index, 80_000));
+    assert_eq!(
+        (page.versions.len(), page.is_incomplete),
+        (version_count, false)
+    );
+}
+
+#[test]
+fn page_without_an_answer_is_incomplete() {
+    let (page, version_count) = fetch_missed_page(Simulation::pause);
+    assert!(page.versions.len() < version_count && page.is_incomplete);
+}
+
+#[test]
+fn rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor() {
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 8, 0).with_catalog(1));
+    simulation.partition(&[vec![0, 2, 3, 4, 5], vec![1, 6, 7, 8, 9]]);
+    let edit = add_tag(&mut simulation, 2, "noir");
+    set_title(&mut simulation, 3, "Successor");
+    change_body(&mut simulation, 1, |body| {
+        body.synopsis = "Fixed".to_owned()
+    });
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    let proposal_id = get_report(&simulation, &edit).reapplied_as.unwrap();
+    (simulation.call(0, |peer| peer.decide_review(&proposal_id, false, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(1)), false);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    change_body(&mut simulation, 3, |body| {
+        body.tags.retain(|tag| tag != "noir")
+    });
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }

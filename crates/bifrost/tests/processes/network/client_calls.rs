@@ -391,12 +391,39 @@ async fn prefix_matches_the_ids_of_a_history_that_only_neighbors_store() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a restart forgets listed ids")]
 async fn prefix_matches_a_listed_id_after_a_restart() {
-    assert!(
-        is_listed_prefix_expanded(true).await.unwrap(),
-        "known issue: a restart forgets listed ids"
-    );
+    assert!(is_listed_prefix_expanded(true).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_prefix_is_refused_if_listed_ids_could_not_be_written() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    let edit = read_json(&cluster, READER, &format!("edit {video} --title Tide"))?;
+    std::fs::create_dir(cluster.get_data_directory(READER).join("listed-ids.jsonl"))?;
+    read_text(&cluster, READER, &format!("history {video}"))?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    for (digit_count, expected_code) in [(8, 5), (16, 0)] {
+        let prefix = &edit["edit_id"].as_str().unwrap()[..digit_count];
+        let output = run_command(&cluster, READER, &format!("show {video} --edit {prefix}"))?;
+        assert_eq!(output.status.code(), Some(expected_code));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edit_is_shown_by_either_id_of_a_hybrid_torrent() -> Result<()> {
+    let cluster = launch_members().await?;
+    let [first_id, second_id] = identify_hybrid_torrent(&cluster).await?;
+    let edit = read_json(&cluster, AUTHOR, &format!("edit {second_id} --title Tide"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let edit_id = edit["edit_id"].as_str().unwrap();
+    for (video, expected_code) in [(first_id, 0), (make_video_id(1), 4)] {
+        let output = run_command(&cluster, READER, &format!("show {video} --edit {edit_id}"))?;
+        assert_eq!(output.status.code(), Some(expected_code));
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -659,7 +686,6 @@ async fn protect_refuses_a_deleted_description() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an import recreates rolled-back spam")]
 async fn export_recreates_no_spam_at_a_peer_that_never_held_it() {
     let import_export = async {
         let cluster = launch_members().await?;
@@ -682,8 +708,5 @@ async fn export_recreates_no_spam_at_a_peer_that_never_held_it() {
         read_json(&cluster, READER, &format!("import {}", path.display()))
     };
     let report = import_export.await.unwrap();
-    assert_eq!(
-        report["created_count"], 0,
-        "known issue: an import recreates rolled-back spam"
-    );
+    assert_eq!([&report["created_count"], &report["skipped_count"]], [0, 1]);
 }

@@ -158,6 +158,7 @@ async fn random_pages_have_every_item_once_after_rollbacks_and_undos() -> Result
         ("/v1/changes?", "changes", "before"),
         ("/v1/changes?include_superseded=true&", "changes", "before"),
         ("/v1/search?q=tide&", "results", "offset"),
+        ("/v1/search?q=tide&", "results", "cursor"),
         ("/v1/edits?", "edits", "cursor"),
     ];
     listings.extend(
@@ -174,13 +175,9 @@ async fn random_pages_have_every_item_once_after_rollbacks_and_undos() -> Result
                     || listing.1 == "edits" && [OWNER, READER].contains(&peer)
             );
             for max_limit in [1, 3, 7] {
-                let mut items =
+                let items =
                     list_all_pages(&cluster, peer, *listing, || rng.random_range(1..=max_limit))
                         .await?;
-                // A history is cut into pages by rank, and each page is sorted by version.
-                if listing.1 == "versions" {
-                    items.sort_by_key(|item| expected_items.iter().position(|other| other == item));
-                }
                 assert_eq!(
                     items, expected_items,
                     "{listing:?} at peer {peer}, limit {max_limit}"
@@ -441,7 +438,6 @@ async fn every_page_lists_the_edits_of_an_accepted_reapplication_as_merged() -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the order of a history depends on the page length")]
 async fn history_has_one_order_for_every_page_length() {
     let cluster = launch_members().await.unwrap();
     for (author, title) in [(AUTHOR, "Tide"), (VANDAL, "Spam"), (VANDAL, "More spam")] {
@@ -458,6 +454,215 @@ async fn history_has_one_order_for_every_page_length() {
     assert_eq!(
         list_versions(1).await.unwrap(),
         list_versions(100).await.unwrap(),
-        "known issue: the order of a history depends on the page length"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_edits_between_pages_repeat_no_version_of_a_restored_video() -> Result<()> {
+    let cluster = launch_members().await?;
+    for (author, title) in [(AUTHOR, "Tide"), (VANDAL, "Spam"), (VANDAL, "More spam")] {
+        publish_title(&cluster, author, 1, title).await?;
+    }
+    roll_back_vandal(&cluster).await?;
+    publish_title(&cluster, AUTHOR, 1, "Tides").await?;
+    let (mut titles, mut cursor) = (Vec::new(), json!(""));
+    while let Some(text) = cursor.as_str() {
+        let path = format!("{}limit=1&cursor={text}", format_history_path(1));
+        let page = get_json(&cluster, AUTHOR, &path).await?;
+        titles.extend(
+            summarize_items(&page["versions"])
+                .iter()
+                .map(|item| item[0].clone()),
+        );
+        cursor = page["next_cursor"].clone();
+        publish_title(&cluster, AUTHOR, 1, &format!("New {}", titles.len())).await?;
+    }
+    assert_eq!(titles, ["Tides", "Tide", "More spam", "Spam", "Tide"]);
+    Ok(())
+}
+
+/// Returns the id of the edit, which need not be saved.
+async fn patch_synopsis(cluster: &Cluster, peer: usize, synopsis: &str) -> Result<Value> {
+    let path = format!("/v1/videos/{}?timeout_ms=0", make_video_id(1));
+    let (client, body) = (cluster.get_client(peer)?, json!({ "synopsis": synopsis }));
+    let status = client
+        .call_json("PATCH".parse()?, &path, Some(&body))
+        .await?;
+    Ok(status["edit_id"].clone())
+}
+
+async fn get_relation(cluster: &Cluster, edit_id: &Value) -> Result<Value> {
+    let page = get_json(cluster, READER, &format_history_path(1)).await?;
+    let items = summarize_items(&page["versions"]);
+    Ok(items.iter().find(|item| item[2] == *edit_id).unwrap()[1].clone())
+}
+
+/// Returns the relation that [`READER`] lists for the second of [`AUTHOR`]'s losing edits, once that has `outcome`.
+async fn get_losing_relation(
+    losing_texts: &[&str],
+    winning_texts: &[&str],
+    outcome: &str,
+) -> Result<Value> {
+    let (cluster, mut edit_ids) = (launch_members().await?, Vec::new());
+    publish_title(&cluster, AUTHOR, 1, "Tide").await?;
+    patch_synopsis(&cluster, AUTHOR, "One two three four five six").await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    (cluster.get_emulator()).set_partition(&[vec![VANDAL], vec![0, 1, 3, 4, 5]], false);
+    for text in losing_texts {
+        edit_ids.push(patch_synopsis(&cluster, AUTHOR, text).await?);
+    }
+    let edit_id = edit_ids.swap_remove(1);
+    for text in winning_texts {
+        patch_synopsis(&cluster, VANDAL, text).await?;
+    }
+    cluster.get_emulator().heal_partition();
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let command_line = format!(
+        "show {} --edit {}",
+        make_video_id(1),
+        edit_id.as_str().unwrap()
+    );
+    wait_until_value(
+        &cluster,
+        [AUTHOR],
+        &command_line,
+        "/outcome",
+        json!(outcome),
+    )
+    .await?;
+    wait_until_value(
+        &cluster,
+        [AUTHOR],
+        "edits --outcome waiting",
+        "/edits",
+        json!([]),
+    )
+    .await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    get_relation(&cluster, &edit_id).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_does_not_call_an_included_edit_a_conflict() -> Result<()> {
+    let losing_texts = [
+        "One red two three four five six",
+        "One two three four five six",
+    ];
+    let winning_texts = [
+        "One red green two three four five six",
+        "Seven",
+        "One blue two three four five six",
+    ];
+    assert_eq!(
+        get_losing_relation(&losing_texts, &winning_texts, "included").await?,
+        "unknown"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_does_not_call_the_conflict_of_a_removal_merged() -> Result<()> {
+    let losing_texts = [
+        "One two gray three four five six",
+        "One two three four five six",
+        "One two three four five",
+    ];
+    let winning_texts = [
+        "One two three gold five six",
+        "One two three five six",
+        "One two five six",
+        "One lime two five six",
+    ];
+    assert_eq!(
+        get_losing_relation(&losing_texts, &winning_texts, "conflict").await?,
+        "unknown"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_does_not_call_an_edit_merged_by_a_revoked_reapplication() -> Result<()> {
+    let cluster = launch_members().await?;
+    publish_title(&cluster, AUTHOR, 1, "Tide").await?;
+    (cluster.get_emulator()).set_partition(&[vec![VANDAL], vec![0, 1, 3, 4, 5]], false);
+    let edit_id = patch_synopsis(&cluster, AUTHOR, "Lost").await?;
+    for title in ["Sun", "Moon"] {
+        put_title(&cluster, VANDAL, 1, title, Duration::ZERO).await?;
+    }
+    cluster.get_emulator().heal_partition();
+    let command_line = format!("show {}", make_video_id(1));
+    wait_until_value(&cluster, [4], &command_line, "/original", edit_id.clone()).await?;
+    patch_synopsis(&cluster, 4, "Replaced").await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(get_relation(&cluster, &edit_id).await?, "concurrent");
+    roll_back_vandal(&cluster).await?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        let relation = get_relation(&cluster, &edit_id).await?;
+        ensure!(relation == "unknown", "{relation}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_does_not_call_an_ancestor_below_a_gap_concurrent() -> Result<()> {
+    let cluster = launch_members().await?;
+    publish_title(&cluster, READER, 1, "Tide").await?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    for synopsis in ["Missed", "Current"] {
+        patch_synopsis(&cluster, AUTHOR, synopsis).await?;
+        cluster.wait_for_convergence(TIMEOUT).await?;
+    }
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let page = get_json(
+        &cluster,
+        READER,
+        &format!("{}local=true", format_history_path(1)),
+    )
+    .await?;
+    let items = summarize_items(&page["versions"]);
+    assert_eq!(
+        Vec::from_iter(items.iter().map(|item| &item[1])),
+        ["current", "unknown"]
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whole_text_of_a_merged_correction_resolves_the_earlier_conflict() -> Result<()> {
+    let cluster = launch_members().await?;
+    publish_title(&cluster, AUTHOR, 1, "Tide").await?;
+    (cluster.get_emulator()).set_partition(&[vec![VANDAL], vec![0, 1, 3, 4, 5]], false);
+    patch_synopsis(&cluster, AUTHOR, "Dwan").await?;
+    let edit_id = patch_synopsis(&cluster, AUTHOR, "Dawn").await?;
+    for synopsis in ["Noon", "Night", "Dusk"] {
+        patch_synopsis(&cluster, VANDAL, synopsis).await?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_until_value(
+        &cluster,
+        [AUTHOR],
+        "edits --outcome conflict",
+        "/edits/1/synopsis",
+        json!("Dwan"),
+    )
+    .await?;
+    let winner = get_json(
+        &cluster,
+        AUTHOR,
+        &format!("/v1/videos/{}", make_video_id(1)),
+    )
+    .await?;
+    let body = json!({ "title": "Tide", "tags": winner["tags"], "synopsis": "Dawn" });
+    let path = format!("/v1/edits/{}/resolve", edit_id.as_str().unwrap());
+    cluster
+        .get_client(AUTHOR)?
+        .call_json("POST".parse()?, &path, Some(&body))
+        .await?;
+    assert_eq!(
+        read_json(&cluster, AUTHOR, "edits --outcome conflict")?["edits"],
+        json!([])
+    );
+    Ok(())
 }
