@@ -64,8 +64,15 @@ pub(crate) async fn check_readiness(
     }
     match (request.method(), &segments[..]) {
         (&Method::GET, ["v1", resource, ..]) => {
+            let is_status = *resource == "status";
             let Some(tables) = get_backing_tables(resource) else {
-                return Ok(next.run(request).await);
+                let loss_sequence = state.get_node().get_loss_sequence();
+                let response = next.run(request).await;
+                let has_lost_data = state.get_node().get_loss_sequence() != loss_sequence;
+                return match has_lost_data && !is_status {
+                    true => Err(SubmitError::Syncing.into()),
+                    false => Ok(response),
+                };
             };
             state.wait_until_ready().await?;
             let response = next.run(request).await;
@@ -98,7 +105,8 @@ impl ApiState {
     /// Waits briefly for the end of `syncing`, then fails with 503.
     pub async fn wait_until_ready(&self) -> ApiResult<()> {
         let now = read_monotonic_clock();
-        if now < self.get_ready_lease_end() {
+        // A loss of data ends the lease without a pause.
+        if now < self.get_ready_lease_end() && self.get_node().get_loss_sequence() == 0 {
             return Ok(());
         }
         let mut events = self.get_node().subscribe();

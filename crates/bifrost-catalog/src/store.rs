@@ -228,6 +228,11 @@ pub trait StoreReader: Send + Sync {
         false
     }
 
+    /// Returns 0 until the open store loses durable writes. The number rises before and after each loss.
+    fn get_loss_sequence(&self) -> u64 {
+        0
+    }
+
     /// Returns whether a durable [`Write::Retain`] is known to have the edit `id`.
     fn is_retained(&self, _id: &EditId) -> bool {
         false

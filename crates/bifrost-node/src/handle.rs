@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 
+use bifrost_protocol::store::StoreReader;
 use bifrost_protocol::{Event, Input, Peer};
 use bifrost_record::PeerId;
 use bifrost_store::CatalogReader;
@@ -44,11 +45,17 @@ pub struct NodeHandle {
     pub(crate) call_slots: Arc<Semaphore>,
     pub(crate) events: broadcast::WeakSender<Event>,
     pub(crate) reader: CatalogReader,
+    pub(crate) staged_reader: Arc<dyn StoreReader>,
     pub(crate) local_address: SocketAddr,
     pub(crate) peer_id: PeerId,
 }
 
 impl NodeHandle {
+    /// See [`StoreReader::get_loss_sequence`]. A read that overlaps a change of it may be outdated.
+    pub fn get_loss_sequence(&self) -> u64 {
+        self.staged_reader.get_loss_sequence()
+    }
+
     /// Runs `function` on the event loop's thread. Gossip waits meanwhile, so it must be quick.
     /// Once queued, it runs even if the returned future is dropped.
     pub async fn call<T: Send + 'static>(

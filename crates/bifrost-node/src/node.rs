@@ -108,6 +108,7 @@ impl Node {
             .map_err(NodeError::OpenStore)?;
 
         let commit_trigger = store.store.defer_commits();
+        let staged_reader = store.store.get_reader();
         // The history budget applies from the start. An archive overrides this within the same group.
         store.store.write(Write::SetArchive(false));
         config.protocol.sync.disk_marker = bifrost_store::read_disk_marker(&store_directory);
@@ -167,6 +168,7 @@ impl Node {
             call_slots: Arc::new(Semaphore::new(MAX_PENDING_CALLS)),
             events: events.downgrade(),
             reader: store.reader,
+            staged_reader,
             local_address,
             peer_id,
         };

@@ -46,6 +46,8 @@ pub(crate) struct Database {
     pub pack_cache: PackCache,
     /// Counts the starts and the ends of the commits of packs, so it is odd during one.
     pub packing_sequence: AtomicU64,
+    /// See `StoreReader::get_loss_sequence`.
+    pub loss_sequence: AtomicU64,
 }
 
 impl Database {
@@ -61,6 +63,7 @@ impl Database {
             read_filter: ReadFilter::default(),
             pack_cache: PackCache::default(),
             packing_sequence: AtomicU64::new(0),
+            loss_sequence: AtomicU64::new(0),
         }
     }
 

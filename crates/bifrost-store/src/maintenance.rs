@@ -1,8 +1,9 @@
 //! Background work: checkpoints, index compaction, log cleaning, and rebuilding a corrupt index.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::thread::{self, Scope, ScopedJoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bifrost_catalog::store::StoreError;
 
@@ -12,12 +13,15 @@ use crate::disk_limit::DiskLimit;
 use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
 use crate::index::Index;
-use crate::recovery::Recovery;
+use crate::recovery::{Recovery, list_recovered_segments};
 use crate::scrub::Scrub;
 use crate::staging::Shared;
 
 /// The delay after a failure, and the interval of the check for corruption that a reader found.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The first and the longest wait before unreadable segments are read again.
+const MIN_REREAD_DELAY: Duration = Duration::from_secs(5);
+const MAX_REREAD_DELAY: Duration = Duration::from_secs(3600);
 
 struct Maintenance<'scope, 'env> {
     shared: &'env Shared,
@@ -33,6 +37,9 @@ struct Maintenance<'scope, 'env> {
     needs_dictionary: bool,
     /// A checkpoint whose write failed.
     unwritten_checkpoint: Option<Checkpoint>,
+    /// When the segments that a rebuild could not read were last tried, and the wait until the next try.
+    reread_at: Instant,
+    reread_delay: Duration,
 }
 
 /// Runs until the store closes, then writes a last checkpoint.
@@ -48,6 +55,8 @@ pub(crate) fn run_maintenance(shared: &Shared) {
             needs_checkpoint: false,
             needs_dictionary: !shared.database.codec.has_dictionary(),
             unwritten_checkpoint: None,
+            reread_at: Instant::now(),
+            reread_delay: MIN_REREAD_DELAY,
         };
         let mut has_failed = false;
         let mut disk_limit = DiskLimit::default();
@@ -89,6 +98,9 @@ impl Maintenance<'_, '_> {
         let shared = self.shared;
         let index = shared.database.get_index();
         if index.is_corrupt() {
+            self.reread_delay = MIN_REREAD_DELAY;
+        }
+        if index.is_corrupt() || self.has_recovered_segment()? {
             self.rebuild_index()?;
             return Ok(true);
         }
@@ -125,6 +137,16 @@ impl Maintenance<'_, '_> {
             self.cleaner = Some(cleaner);
         }
         Ok(true)
+    }
+
+    /// Returns whether frames that the index lacks have become readable. It reads with a backoff.
+    fn has_recovered_segment(&mut self) -> Result<bool, StoreError> {
+        if self.reread_at.elapsed() < self.reread_delay {
+            return Ok(false);
+        }
+        self.reread_at = Instant::now();
+        self.reread_delay = MAX_REREAD_DELAY.min(2 * self.reread_delay);
+        Ok(!list_recovered_segments(&self.shared.database.log)?.is_empty())
     }
 
     fn write_checkpoint(&mut self) -> Result<(), StoreError> {
@@ -195,7 +217,7 @@ impl Maintenance<'_, '_> {
 
     /// Replaces the index. Commits wait meanwhile, and reads use the old one.
     fn rebuild_index(&mut self) -> Result<(), StoreError> {
-        tracing::warn!("the store's index is corrupt; rebuilding it from the log");
+        tracing::warn!("the store's index is corrupt or incomplete; rebuilding it from the log");
         if let Some(thread) = self.compaction.take() {
             let _ = thread.join();
         }
@@ -213,6 +235,11 @@ impl Maintenance<'_, '_> {
             has_lost_frames: false.into(),
         };
         let (index, checkpoint) = recovery.rebuild_index(Some(&database.get_index()))?;
+        let report_loss = || {
+            let increment = recovery.has_lost_frames.get().into();
+            (database.loss_sequence).fetch_add(increment, Ordering::SeqCst);
+        };
+        report_loss();
         database.replace_index(index);
         self.unwritten_checkpoint = None;
         engine.totals = checkpoint.totals;
@@ -223,6 +250,7 @@ impl Maintenance<'_, '_> {
         state.durable_fingerprints = checkpoint.fingerprints;
         state.update_totals(&engine, options);
         state.metrics.index_rebuild_count += 1;
+        report_loss();
         Ok(())
     }
 }

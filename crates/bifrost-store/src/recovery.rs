@@ -137,6 +137,19 @@ pub(crate) fn get_unreadable_path(directory: &Path, segment: u64) -> PathBuf {
     directory.join(format!("{UNREADABLE_PREFIX}{segment}"))
 }
 
+/// Lists the segments that had an unreadable sector at a rebuild, and have none now.
+pub(crate) fn list_recovered_segments(log: &Log) -> Result<Vec<u64>, StoreError> {
+    let mut segments =
+        list_numbered_entries(&log.directory, UNREADABLE_PREFIX).map_err(convert_io_error)?;
+    let is_readable = |segment| {
+        let mut scanner = log.scan_segment(Address { segment, offset: 0 })?;
+        while scanner.read_next()?.is_some() {}
+        Ok::<_, StoreError>(!scanner.has_unreadable_sector)
+    };
+    segments.retain(|segment| is_readable(*segment) == Ok(true));
+    Ok(segments)
+}
+
 fn compute_checksum(index: &Index) -> Result<CatalogChecksum, StoreError> {
     let entries = index.scan_entries::<WinnerEntry>(ALL_WINNER_KEYS);
     entries
@@ -169,13 +182,16 @@ impl Recovery<'_> {
             // A crash must not leave an old checkpoint beside an incomplete index of its generation.
             Checkpoint::delete_file(self.log)?;
         }
-        let readable_segments = self.list_recovered_segments()?;
+        let readable_segments = list_recovered_segments(self.log)?;
         let index = Index::create(&self.log.directory, checkpoint.index_generation)?;
         self.apply_log(&index, &mut checkpoint, Mode::Rebuild)?;
         if let Some(previous) = previous {
             self.keep_lost_winners(previous, &index, &mut checkpoint)?;
         }
-        if self.has_lost_frames.get() || has_discarded_frames(&self.log.directory) {
+        if has_discarded_frames(&self.log.directory) || !readable_segments.is_empty() {
+            self.has_lost_frames.set(true);
+        }
+        if self.has_lost_frames.get() {
             record_data_loss(&self.log.directory).map_err(convert_io_error)?;
         }
         index.seal_checkpoint(checkpoint.totals.log_end);
@@ -267,25 +283,12 @@ impl Recovery<'_> {
 
     /// Fails if frames that an earlier rebuild could not read have become readable.
     fn check_unreadable_segments(&self) -> Result<(), StoreError> {
-        match self.list_recovered_segments()?.first() {
+        match list_recovered_segments(self.log)?.first() {
             Some(segment) => {
                 Err(self.report_lost_frames(format!("log segment {segment} is readable again")))
             }
             None => Ok(()),
         }
-    }
-
-    /// Lists the segments that had an unreadable sector at a rebuild, and have none now.
-    fn list_recovered_segments(&self) -> Result<Vec<u64>, StoreError> {
-        let mut segments = list_numbered_entries(&self.log.directory, UNREADABLE_PREFIX)
-            .map_err(convert_io_error)?;
-        let is_readable = |segment| {
-            let mut scanner = self.log.scan_segment(Address { segment, offset: 0 })?;
-            while scanner.read_next()?.is_some() {}
-            Ok::<_, StoreError>(!scanner.has_unreadable_sector)
-        };
-        segments.retain(|segment| is_readable(*segment) == Ok(true));
-        Ok(segments)
     }
 
     fn get_unreadable_path(&self, segment: u64) -> PathBuf {

@@ -119,6 +119,10 @@ impl StoreReader for Shared {
         !self.state.lock().winners.contains_key(&key)
     }
 
+    fn get_loss_sequence(&self) -> u64 {
+        (self.database.loss_sequence).load(std::sync::atomic::Ordering::SeqCst)
+    }
+
     fn is_retained(&self, id: &EditId) -> bool {
         let key = crate::index::Key::Retained(IdPrefix128::from(*id).0);
         self.database.get_index().get_entry(key) == Ok(Some(()))

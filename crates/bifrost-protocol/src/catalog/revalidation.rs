@@ -46,6 +46,11 @@ impl Context {
         self.schedule_revalidation();
     }
 
+    /// Applies all revocations again. A store that has lost a restoration has the revoked winner.
+    pub(crate) fn repeat_revalidations(&mut self) {
+        self.revalidate_catalog(&self.roles.collect_invalidations());
+    }
+
     pub(crate) fn is_revalidating(&self) -> bool {
         self.revalidation.queue.has_stored_tasks()
     }

@@ -98,6 +98,7 @@ impl Peer {
         let idle_duration = self.context.now - self.iterated_at;
         self.sync
             .check_timer_delay(&mut self.context, idle_duration);
+        self.sync.check_data_loss(&mut self.context);
         self.sync.report_clock_step(&mut self.context);
         if let Some(deadline) = self.context.timers.get_next_deadline() {
             let delay = self.context.now - deadline;

@@ -98,6 +98,7 @@ impl Synchronizer {
         };
         if stored_marker.is_some() && context.status.disk == DiskState::Replaced {
             context.push_event(PeerEvent::OutboxDamaged);
+            context.repeat_revalidations();
         } else if stored_marker.is_none() {
             // A start after an interrupted download must find the same state.
             self.write_disk_marker(
@@ -111,12 +112,35 @@ impl Synchronizer {
         }
     }
 
-    /// Records a restore that the marker did not reveal.
-    pub(super) fn mark_disk_replaced(&mut self, context: &mut Context) {
+    /// Treats the disk as restored if the open store has lost writes since the last call.
+    pub(crate) fn check_data_loss(&mut self, context: &mut Context) {
+        let sequence = context.reader.get_loss_sequence();
+        if std::mem::replace(&mut self.loss_sequence, sequence) != sequence {
+            context.status.has_been_ready = false;
+            if std::mem::take(&mut context.status.is_ready) {
+                tracing::warn!("the store has lost data, so it counts as restored");
+                context.emit(crate::Event::Syncing);
+            }
+            context.repeat_revalidations();
+            self.begin_recovery(context);
+        }
+    }
+
+    /// Catches up again, after a restore or a loss that the marker did not reveal at the start.
+    pub(super) fn begin_recovery(&mut self, context: &mut Context) {
+        context.status.disk = DiskState::Replaced;
         if let Some(marker) = context.config.sync.disk_marker {
-            context.status.disk = DiskState::Replaced;
             self.write_disk_marker(context, marker ^ 1);
-            context.push_event(PeerEvent::OutboxDamaged);
+        }
+        context.push_event(PeerEvent::OutboxDamaged);
+        (self.extended_sync_started_at, self.observing_since) = (None, None);
+        self.streamed_at = None;
+        self.restart_syncing(context);
+        for link in context.list_link_ids() {
+            if let Some(state) = self.links.get_mut(&link) {
+                state.absences = Default::default();
+            }
+            self.send_greeting(context, link);
         }
     }
 

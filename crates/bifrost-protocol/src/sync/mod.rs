@@ -89,6 +89,8 @@ pub(crate) struct Synchronizer {
     /// Whether the store had a disk marker at the start, or the peer has been ready on it since.
     has_run_on_store: bool,
     stamps: store_stamps::Stamps,
+    /// The store's loss sequence when it was last checked.
+    loss_sequence: u64,
     greetings: greeting::GreetingState,
     /// When a peer whose disk is not intact first had enough partners.
     extended_sync_started_at: Option<Instant>,

@@ -183,11 +183,7 @@ impl Synchronizer {
             tracing::warn!(
                 "a neighbor has seen a later state of this store, so it counts as restored"
             );
-            self.mark_disk_replaced(context);
-            self.restart_syncing(context);
-            for link in context.list_link_ids() {
-                self.send_greeting(context, link);
-            }
+            self.begin_recovery(context);
         }
     }
 }

@@ -66,6 +66,23 @@ impl RoleTable {
         Insertion::Added(change)
     }
 
+    /// Returns a change that covers every edit that was once valid and no longer is.
+    pub fn collect_invalidations(&self) -> RoleChange {
+        let mut change = RoleChange::default();
+        let entries = (self.revocations.list_entries()).chain(self.legacy.blocks.list_entries());
+        let suspended_members =
+            (self.suspended.as_map().values()).filter_map(|record| match &**record {
+                AuthorityRecord::Grant(grant) => Some(grant.payload.member),
+                _ => None,
+            });
+        let appointees = (self.appointees.values()).filter(|_| self.legacy.roster.is_some());
+        let keys = suspended_members.chain(appointees.copied());
+        for target in (entries.map(|(target, _)| target)).chain(keys.map(Target::Key)) {
+            self.add_target(&mut change, target, false, true);
+        }
+        change
+    }
+
     /// Returns whether [`Self::insert`] accepts `record`, whose id is `id`.
     pub fn is_authorized(&self, record: &AuthorityRecord, id: &RecordId) -> bool {
         self.check_record(record, id) == Validity::Valid

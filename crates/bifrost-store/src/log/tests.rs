@@ -91,6 +91,27 @@ fn frames_that_a_rebuild_could_not_read_return_at_the_next_start() {
 }
 
 #[test]
+fn open_store_recovers_frames_that_become_readable_and_reports_the_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path());
+    (0..12).for_each(|key| commit_value(&mut opened, key));
+    drop(opened);
+    fs::remove_file(directory.path().join("checkpoint")).unwrap();
+    set_unreadable_range(directory.path(), 4096..8192);
+    let opened = open_store(directory.path());
+    let reader = opened.store.get_reader();
+    assert_eq!(reader.get_metadata(Table::Sync, &[5]), Ok(None));
+    assert_eq!(reader.get_loss_sequence(), 0);
+    set_unreadable_range(directory.path(), 0..0);
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while reader.get_metadata(Table::Sync, &[5]) == Ok(None) {
+        assert!(std::time::Instant::now() < deadline, "the value stays lost");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert!(reader.get_loss_sequence() > 0);
+}
+
+#[test]
 fn unreadable_write_ahead_log_fails_the_start_or_counts_as_a_loss() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

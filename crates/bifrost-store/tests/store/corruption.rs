@@ -221,6 +221,7 @@ fn rebuild_does_not_replace_a_corrupt_winner_with_its_predecessor() {
     wait_until("the index is rebuilt", || {
         opened.reader.get_metrics().index_rebuild_count == 1
     });
+    assert!(reader.get_loss_sequence() > 0);
     assert!(matches!(
         reader.get_winner(edit.key()),
         Err(StoreError::Corrupt(_))

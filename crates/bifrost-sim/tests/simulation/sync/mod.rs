@@ -8,6 +8,7 @@ mod deltas;
 mod full_relays;
 mod host_changes;
 mod known_issues_readiness;
+mod lost_frames;
 mod packet_loss;
 mod readiness;
 mod recovery;

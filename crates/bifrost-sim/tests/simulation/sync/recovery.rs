@@ -268,6 +268,31 @@ fn restored_community_becomes_ready_after_the_documented_commands() {
 }
 
 #[test]
+fn one_command_on_any_member_releases_a_restored_community_with_guests_and_one_nat() {
+    for (member_count, seed) in (2..=12).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
+        let peer_count = member_count + 3 * seed;
+        let mut config = SimulationConfig::with_roles(seed as u64, 1, member_count - 1, 3 * seed);
+        config.peer_config.sync.disk_marker = Some(10);
+        for index in (member_count - 1..peer_count).step_by(2) {
+            config.peers[index].inbound = false;
+        }
+        let mut simulation = start_community(config.with_catalog(20));
+        for index in 0..peer_count {
+            simulation.stop(index);
+            simulation.configure(index, |config, _| config.sync.disk_marker = Some(20));
+        }
+        (0..peer_count).for_each(|index| simulation.start(index));
+        simulation.run_for(seconds(5 + 30 * seed as u64));
+        let index = [0, member_count - 1][seed % 2];
+        simulation.call(index, |peer| peer.assume_current());
+        let description = format!("{member_count} members and their guests in seed {seed}");
+        simulation.wait_until(seconds(600), &description, |simulation| {
+            (0..peer_count).all(|index| simulation.is_ready(index))
+        });
+    }
+}
+
+#[test]
 fn archive_fetches_gaps_behind_any_number_of_newer_versions() {
     let mut simulation = start_with_disk_markers(5);
     simulation.stop(0);

@@ -1,0 +1,91 @@
+//! A store loses some durable writes, and keeps the others.
+
+use bifrost_protocol::authority::RollbackRequest;
+use bifrost_protocol::store::Table;
+use bifrost_protocol::sync::DiskState;
+use bifrost_record::Target;
+use bifrost_sim::store::Snapshot;
+
+use super::*;
+
+const DAMAGED_PEER: usize = 3;
+const VANDAL: usize = 4;
+
+fn start_members() -> Simulation {
+    let mut config = SimulationConfig::with_members(1, 5).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    start_community(config)
+}
+
+/// Rolls back spam over video 0 and the new video 1. Returns the disk from before the rollback.
+fn roll_back_spam(simulation: &mut Simulation) -> Snapshot {
+    let spam = sign_successors(simulation, VANDAL, VANDAL, 0..2);
+    (0..5).for_each(|index| write_winners(simulation, index, &spam));
+    let snapshot = simulation.take_snapshot(DAMAGED_PEER);
+    let request = RollbackRequest {
+        targets: vec![Target::Key(simulation.get_peer_id(VANDAL))],
+        since_ms: 0,
+        reason: "spam".to_owned(),
+        is_blocking: false,
+        trusts_timestamps: false,
+        is_confirmed: false,
+    };
+    simulation.call(0, |peer| {
+        peer.start_rollback(request, |result| assert!(result.is_ok()))
+    });
+    simulation.run_for(seconds(65));
+    assert!(!simulation.is_showing(DAMAGED_PEER, &spam[0]));
+    snapshot
+}
+
+#[track_caller]
+fn assert_spam_is_revoked(simulation: &mut Simulation) {
+    simulation.run_for(seconds(60));
+    assert!(simulation.is_ready(DAMAGED_PEER));
+    for key in [0, 1].map(|number| make_video(number).compute_key()) {
+        let [version, expected] =
+            [DAMAGED_PEER, 0].map(|index| simulation.get_store(index).get_winner_version(key));
+        assert_eq!(version, expected);
+    }
+}
+
+#[test]
+fn running_peer_that_loses_winners_catches_up_before_it_answers() {
+    let mut simulation = start_members();
+    let snapshot = simulation.take_snapshot(DAMAGED_PEER);
+    let edits = edit_on_active_peers(&simulation, 0..2);
+    simulation.run_for(seconds(65));
+    simulation.get_store(DAMAGED_PEER).lose_writes(&snapshot);
+    let progress = simulation.call(DAMAGED_PEER, |peer| peer.get_sync_progress());
+    assert_eq!(
+        (progress.is_ready, progress.disk),
+        (false, DiskState::Replaced)
+    );
+    assert_current_when_ready(&mut simulation, DAMAGED_PEER, seconds(30), &edits);
+}
+
+#[test]
+fn running_peer_that_loses_restorations_revokes_the_spam_again() {
+    let mut simulation = start_members();
+    let snapshot = roll_back_spam(&mut simulation);
+    simulation.get_store(DAMAGED_PEER).lose_writes(&snapshot);
+    assert_spam_is_revoked(&mut simulation);
+}
+
+#[test]
+fn peer_that_starts_without_its_restorations_revokes_the_spam_again() {
+    let mut simulation = start_members();
+    let snapshot = roll_back_spam(&mut simulation);
+    let mut store = simulation.get_store(DAMAGED_PEER).clone();
+    let table = Table::Authority;
+    let role_records = store.list_metadata(table, &[], 100).unwrap();
+    simulation.restore(DAMAGED_PEER, &snapshot);
+    for (key, value) in role_records {
+        let value = Some(value);
+        let sequence = store.write(Write::Metadata { table, key, value });
+        store.commit(sequence);
+    }
+    simulation.configure(DAMAGED_PEER, |config, _| config.sync.disk_marker = Some(20));
+    simulation.start(DAMAGED_PEER);
+    assert_spam_is_revoked(&mut simulation);
+}
