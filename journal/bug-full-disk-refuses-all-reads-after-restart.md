@@ -6,7 +6,7 @@
 
 **Cause.** The fetch of one video waited for all staged writes.
 
-**Fix.** It waits only if that video has a staged winner. The peer stays `syncing`, so lists, searches and changed videos need
+**Fix.** It waits only if that video has a staged winner. A peer that has missed a version stays `syncing`, so lists, searches and changed videos need
 `?local=true`: it knows that its durable catalog is outdated, and cannot tell whether it has shown newer versions before.
 
 No rule removes that wait without showing an older version after a newer one. Suppose that the disk has version 1 and the neighbors have version 2.

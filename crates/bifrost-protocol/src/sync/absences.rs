@@ -1,4 +1,4 @@
-//! Recovers the generations of videos without a winner after a disk loss.
+//! Recovers the generations of videos without a winner after a disk loss, detected or not.
 //!
 //! Fingerprints cover only winners. A peer that lacked such a generation would show the video's next
 //! description under a lower version than the revoked one that it had shown.
@@ -9,11 +9,24 @@ use super::Synchronizer;
 use super::pull::{PullId, STORE_RETRY_DELAY, check_response};
 use crate::message::sync::{DiskState, MAX_ABSENCES_PER_PAGE, Request};
 use crate::message::voucher::GenerationClaim;
-use crate::store::AbsencePage;
+use crate::runtime::MetadataTable;
+use crate::store::{AbsencePage, Table};
 use crate::{Context, LinkId};
 
 /// Limit on the pages from one neighbor: 2 million absences.
 const MAX_PAGE_COUNT: usize = 1024;
+/// Limit on the absences that one start with an intact disk stores, because none can be verified.
+const MAX_UNCONFIRMED_COUNT: usize = 1 << 16;
+
+const EPOCHS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
+const READY_EPOCH_KEY: &[u8] = b"ready_epoch";
+
+#[derive(Default)]
+pub(super) struct AbsenceRecovery {
+    /// The highest epoch under which the peer has been ready on this store.
+    ready_epoch: u64,
+    stored_count: usize,
+}
 
 /// The progress of the listing on one link. It continues across pulls.
 pub(super) struct AbsenceListing {
@@ -30,21 +43,51 @@ impl Default for AbsenceListing {
     }
 }
 
-/// Returns whether this peer may have shown a description that a revocation has since removed,
-/// and have lost its generation.
-pub(super) fn may_lack_absences(context: &Context) -> bool {
-    context.status.disk == DiskState::Replaced && context.roles.get_epoch() > 0
-}
-
 impl Synchronizer {
+    pub(super) fn load_ready_epoch(&mut self, context: &Context) {
+        let epoch = EPOCHS.read_value(&*context.reader, READY_EPOCH_KEY);
+        self.absence_recovery.ready_epoch = epoch.ok().flatten().unwrap_or(0);
+    }
+
+    pub(super) fn update_ready_epoch(&mut self, context: &mut Context) {
+        let epoch = context.roles.get_epoch();
+        if context.has_been_ready() && epoch > self.absence_recovery.ready_epoch {
+            self.absence_recovery.ready_epoch = epoch;
+            EPOCHS.write_value(context, READY_EPOCH_KEY, &epoch);
+        }
+    }
+
+    /// Returns whether this peer may have shown a description that a revocation has since removed,
+    /// and have lost its generation. A disk that seems intact may be a restored block device, which
+    /// lacks such a generation only if it also lacks the revocation.
+    pub(super) fn may_lack_absences(&self, context: &Context) -> bool {
+        let epoch = context.roles.get_epoch();
+        match context.status.disk {
+            DiskState::Replaced => epoch > 0,
+            DiskState::New => false,
+            DiskState::Intact => {
+                self.has_run_on_store
+                    && !context.has_been_ready()
+                    && epoch > self.absence_recovery.ready_epoch
+            }
+        }
+    }
+
     /// Returns where the listing on `link` continues, unless it is complete or not needed.
     pub(super) fn find_next_absence_key(
         &self,
         context: &Context,
         link: LinkId,
     ) -> Option<VideoKey> {
+        let is_source = match context.status.disk {
+            DiskState::Replaced => context.is_member_link(link),
+            _ => {
+                context.is_trusted_member_link(link)
+                    && self.absence_recovery.stored_count < MAX_UNCONFIRMED_COUNT
+            }
+        };
         (self.links.get(&link)?.absences.next_key)
-            .filter(|_| may_lack_absences(context) && context.is_member_link(link))
+            .filter(|_| is_source && self.may_lack_absences(context))
     }
 
     pub(super) fn request_absences(
@@ -85,6 +128,7 @@ impl Synchronizer {
                 if version.generation < generation && generation <= context.roles.get_epoch() =>
             {
                 context.stage_absence(key, generation);
+                self.absence_recovery.stored_count += 1;
             }
             _ => {}
         }

@@ -89,6 +89,7 @@ pub(crate) struct Synchronizer {
     /// Whether the store had a disk marker at the start, or the peer has been ready on it since.
     has_run_on_store: bool,
     stamps: store_stamps::Stamps,
+    absence_recovery: absences::AbsenceRecovery,
     /// The store's loss sequence when it was last checked.
     loss_sequence: u64,
     greetings: greeting::GreetingState,
@@ -151,6 +152,7 @@ impl Component for Synchronizer {
         self.load_checkpoint(context);
         self.check_disk_marker(context);
         self.load_store_sequence(context);
+        self.load_ready_epoch(context);
         self.readiness.resume_search(context.now);
         self.update_readiness(context);
         Ok(())
@@ -227,6 +229,7 @@ impl Component for Synchronizer {
             PeerEvent::LinkChanged(link) => self.update_sync_link(context, link),
             PeerEvent::LinkClosed(link) => self.remove_sync_link(context, link),
             PeerEvent::RolesChanged => {
+                self.update_ready_epoch(context);
                 self.start_backfill(context);
                 for link in self.links.keys().copied().collect::<Vec<_>>() {
                     self.retry_refused_edits(context, link);

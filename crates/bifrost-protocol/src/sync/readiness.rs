@@ -330,6 +330,7 @@ impl Synchronizer {
         }
         self.issue_stamp(context);
         self.confirm_disk_marker(context);
+        self.update_ready_epoch(context);
         self.start_backfill(context);
         self.deposits.schedule_round(context);
         context.notify_ready();

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bifrost_record::{VerifiedEdit, VideoKey};
 
 use super::Synchronizer;
-use super::absences::may_lack_absences;
 use super::lookup::{Callback, MAX_LOOKUP_COUNT, MAX_VERSION_SOURCE_COUNT};
 use super::quorum::Partner;
 use crate::collections::push_bounded;
@@ -105,14 +104,14 @@ impl Synchronizer {
 
     /// Returns whether the local winner is now at least `winner`. It is not if the roles that make
     /// `winner` valid, or a voucher for its generation, have yet to arrive. An answer without a
-    /// winner lacks the generation, so it does not count after a disk loss.
+    /// winner lacks the generation, so it does not count if that may be lost.
     fn store_fetched_winner(
         &mut self,
         context: &mut Context,
         link: LinkId,
         winner: Option<VerifiedEdit>,
     ) -> bool {
-        winner.map_or(!may_lack_absences(context), |winner| {
+        winner.map_or(!self.may_lack_absences(context), |winner| {
             let version = context.reader.get_winner_version(winner.key());
             if !context.catalog.is_accepting_writes()
                 && version == Ok(WinnerVersion::from_edit(&winner))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bifrost_sim::{Simulation, SimulationConfig};
 
 #[test]
-#[should_panic(expected = "known issue: a peer that restarts on a full disk stays syncing")]
+#[should_panic(expected = "known issue: an outdated peer with a full disk stays syncing")]
 fn peer_that_restarts_on_a_full_disk_serves_all_reads() {
     let mut simulation = Simulation::new(SimulationConfig::with_members(1, 5).with_catalog(2));
     simulation.wait_until_ready();
@@ -17,6 +17,6 @@ fn peer_that_restarts_on_a_full_disk_serves_all_reads() {
     simulation.run_for(Duration::from_secs(120));
     assert!(
         simulation.is_ready(4),
-        "known issue: a peer that restarts on a full disk stays syncing"
+        "known issue: an outdated peer with a full disk stays syncing"
     );
 }

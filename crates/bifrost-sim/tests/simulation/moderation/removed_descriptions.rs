@@ -83,9 +83,48 @@ fn wiped_peer_takes_a_generation_that_only_guests_have() {
 }
 
 #[test]
-fn description_after_an_undetected_restore_has_a_higher_version_than_the_removed_one() {
+fn description_after_the_restore_of_a_first_image_has_a_higher_version_than_the_removed_one() {
     assert!(
         is_next_version_higher(WIPED_MEMBER, true),
-        "an undetected restore loses the generation of an absence"
+        "a restore loses the generation of an absence"
     );
+}
+
+#[test]
+fn description_after_an_undetected_restore_has_a_higher_version_than_the_removed_one() {
+    for is_interrupted in [false, true] {
+        let mut config = SimulationConfig::with_members(1, 6).with_catalog(1);
+        config.peer_config.sync.disk_marker = Some(1);
+        let mut simulation = start_community(config);
+        simulation.stop(ABSENT_MEMBER);
+        let snapshot = simulation.take_snapshot(WIPED_MEMBER);
+        submit_edit(&mut simulation, VANDAL, 7, "Spam");
+        let spam = submit_edit(&mut simulation, VANDAL, 7, "More spam");
+        simulation.wait_until_shown(seconds(5), &spam);
+        simulation.restore(WIPED_MEMBER, &snapshot);
+        // The only later neighbor has the absence, and no stamp from after the snapshot.
+        simulation.start(ABSENT_MEMBER);
+        simulation.wait_until_ready();
+        let request = make_rollback(Target::Key(simulation.get_peer_id(VANDAL)), true);
+        start_rollback(&mut simulation, &request).unwrap();
+        simulation.run_for(seconds(30));
+        for index in [0, VANDAL, 4, 5] {
+            simulation.stop(index);
+        }
+        simulation.start(WIPED_MEMBER);
+        if is_interrupted {
+            simulation.wait_until(seconds(30), "the revocation", |simulation| {
+                simulation.get_peer(WIPED_MEMBER).get_roles().get_epoch() > 0
+            });
+            simulation.stop(WIPED_MEMBER);
+            simulation.start(WIPED_MEMBER);
+        }
+        simulation.wait_until(seconds(60), "readiness", |simulation| {
+            let progress = simulation.get_peer(WIPED_MEMBER).get_sync_progress();
+            assert_eq!(progress.disk, bifrost_protocol::sync::DiskState::Intact);
+            progress.is_ready
+        });
+        let edit = submit_edit(&mut simulation, WIPED_MEMBER, 7, "Tide pools");
+        assert!(edit.version() > spam.version());
+    }
 }
