@@ -14,4 +14,11 @@ The wait needs that limit. In one history the absent members saved an edit, and 
 see the same in both, and in the second they must answer within 10 minutes. An edit with guests among its holders can also be on 3 absent
 members alone, and a peer that stayed ready while it was cut off ends the wait.
 
-**Test:** `restarted_peers_wait_for_the_holders_of_an_edit`. Expected to fail: `peers_that_restart_before_the_holders_of_an_edit_show_no_outdated_version`.
+One thing can be known: whether members are still returning. The 45 s now start again with each newly reached member, up to 4 minutes in all, which covers a
+community that restarts in stages. Two members alone still wait 45 s.
+
+Waiting longer for the members that were still online when a peer stopped does not help. That evidence shows that they could have saved an edit, and not that
+they did or will return. The expected failure below and `wait_for_members_that_never_return_ends_within_a_minute` give the restarted peers the same history, that
+evidence included, and demand opposite results after 60 s. Evidence of the edit itself reaches a peer only through a holder.
+
+**Test:** `restarted_peers_wait_for_the_holders_of_an_edit` and `wait_continues_while_members_keep_returning`. Expected to fail: `peers_that_restart_before_the_holders_of_an_edit_show_no_outdated_version`.

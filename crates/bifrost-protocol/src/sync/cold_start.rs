@@ -17,6 +17,8 @@ use crate::{Channel, Context, Instant, LinkId};
 const MAX_ABSENT_MEMBER_COUNT: usize = 3;
 /// Most members are offline most of the time, so a small community often pays this wait in full.
 const ABSENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(45);
+/// That timeout starts again whenever a further member is reached, up to this total.
+const MAX_WAIT_DURATION: Duration = Duration::from_secs(240);
 /// Minimum time between two lists of this peer.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -26,6 +28,8 @@ type KeyPrefix = [u8; 4];
 pub(super) struct ColdStart {
     pub is_waiting: bool,
     started_at: Option<Instant>,
+    /// When a trusted neighbor last added to `reached`.
+    progress_at: Instant,
     announced_at: Instant,
     reached: BTreeSet<KeyPrefix>,
 }
@@ -85,9 +89,12 @@ impl Synchronizer {
             let ends = [context.peer_id(), state.peer].map(get_key_prefix);
             let is_reached =
                 |member: &KeyPrefix| ends.contains(member) || state.members.pulled.contains(member);
-            self.cold_start
-                .reached
-                .extend(list_tracked_members(context).filter(is_reached));
+            let cold_start = &mut self.cold_start;
+            let previous_count = cold_start.reached.len();
+            (cold_start.reached).extend(list_tracked_members(context).filter(is_reached));
+            if cold_start.reached.len() > previous_count && context.is_trusted(&state.peer) {
+                cold_start.progress_at = context.now;
+            }
         }
     }
 
@@ -107,8 +114,11 @@ impl Synchronizer {
         let may_lack_edit = (context.roles.list_members().filter(is_absent))
             .nth(MAX_ABSENT_MEMBER_COUNT)
             .is_some();
-        state.is_waiting = may_lack_edit
-            && context.now - *state.started_at.get_or_insert(context.now) < ABSENT_MEMBER_TIMEOUT;
+        state.is_waiting = may_lack_edit && {
+            let started_at = *state.started_at.get_or_insert(context.now);
+            context.now - started_at.max(state.progress_at) < ABSENT_MEMBER_TIMEOUT
+                && context.now - started_at < MAX_WAIT_DURATION
+        };
         if context.now - state.announced_at < ANNOUNCEMENT_INTERVAL {
             return;
         }

@@ -23,7 +23,7 @@ pub enum SyncingCause {
     )]
     ReplacedDisk,
     #[error(
-        "no reachable peer is ready, and it waits up to 45 s for absent members; if none of them has newer data, run `bifrost assume-current`"
+        "no reachable peer is ready, and it waits for absent members until none has returned for 45 s; if none of them has newer data, run `bifrost assume-current`"
     )]
     AbsentMembers,
     #[error("no other peer is reachable")]

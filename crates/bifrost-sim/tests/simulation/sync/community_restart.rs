@@ -52,3 +52,26 @@ fn one_override_ends_the_wait_of_all_peers() {
     simulation.call(5, |peer| peer.assume_current());
     assert_current_when_ready(&mut simulation, 4, seconds(30), &[]);
 }
+
+#[test]
+fn wait_continues_while_members_keep_returning() {
+    let (mut simulation, edits) = stop_community(12, 0..4);
+    (4..6).for_each(|index| simulation.start(index));
+    for index in (6..12).chain([0]) {
+        simulation.run_for(seconds(30));
+        assert!((simulation.list_active_peers()).all(|index| !simulation.is_ready(index)));
+        simulation.start(index);
+    }
+    assert_current_when_ready(&mut simulation, 4, seconds(30), &edits);
+}
+
+#[test]
+fn wait_for_members_ends_although_others_keep_returning() {
+    let (mut simulation, _) = stop_community(20, 0..4);
+    (4..6).for_each(|index| simulation.start(index));
+    for index in 6..16 {
+        simulation.run_for(seconds(30));
+        simulation.start(index);
+    }
+    assert!(simulation.is_ready(4));
+}
