@@ -1,6 +1,8 @@
 //! Compression of stored bodies, with a dictionary that each store trains once on its own catalog.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::OnceLock;
 
 use bifrost_catalog::store::StoreError;
@@ -31,6 +33,8 @@ thread_local! {
 #[derive(Default)]
 pub(crate) struct BodyCodec {
     dictionary: OnceLock<([CDict<'static>; 2], DDict<'static>)>,
+    /// By id, the dictionaries that the log may have used before the store was opened.
+    stored_dictionaries: BTreeMap<NonZeroU32, DDict<'static>>,
 }
 
 /// How much time a body's compression may take. The number indexes the prepared dictionaries.
@@ -42,6 +46,15 @@ pub(crate) enum Effort {
 }
 
 impl BodyCodec {
+    /// Makes the bodies readable that were compressed with any of `dictionaries`.
+    pub fn add_stored_dictionaries(&mut self, dictionaries: &[Vec<u8>]) {
+        let prepare_dictionary = |dictionary: &Vec<u8>| {
+            let id = zstd_safe::get_dict_id_from_dict(dictionary)?;
+            Some((id, DDict::create(dictionary)))
+        };
+        (self.stored_dictionaries).extend(dictionaries.iter().filter_map(prepare_dictionary));
+    }
+
     /// Uses `dictionary`, which must be durable, from now on. An empty one has no effect.
     pub fn set_dictionary(&self, dictionary: &[u8]) {
         if !dictionary.is_empty() {
@@ -76,12 +89,13 @@ impl BodyCodec {
 
     pub fn decompress_body(&self, frame: &[u8]) -> Result<Vec<u8>, StoreError> {
         let mut encoded = Vec::with_capacity(MAX_ENCODED_BODY_BYTES);
-        let dictionary = zstd_safe::get_dict_id_from_frame(frame).and(self.dictionary.get());
+        let dictionary = zstd_safe::get_dict_id_from_frame(frame).and_then(|id| {
+            let current = self.dictionary.get().map(|(_, dictionary)| dictionary);
+            self.stored_dictionaries.get(&id).or(current)
+        });
         DECOMPRESSOR
             .with_borrow_mut(|context| match dictionary {
-                Some((_, dictionary)) => {
-                    context.decompress_using_ddict(&mut encoded, frame, dictionary)
-                }
+                Some(dictionary) => context.decompress_using_ddict(&mut encoded, frame, dictionary),
                 None => context.decompress(&mut encoded, frame),
             })
             .map_err(|code| convert_decode_error(zstd_safe::get_error_name(code)))?;

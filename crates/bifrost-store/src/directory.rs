@@ -18,6 +18,9 @@ use crate::{OpenError, STORE_FORMAT_VERSION};
 pub(crate) const FORMAT_FILE_NAME: &str = "format";
 pub(crate) const LOCK_FILE_NAME: &str = "lock";
 const DICTIONARY_FILE_NAME: &str = "dictionary";
+/// Followed by a dictionary's id. A restore in place overwrites `dictionary`, but neither these
+/// copies nor the later log segments that need them.
+const DICTIONARY_COPY_PREFIX: &str = "dictionary-";
 /// The format without a `dictionary` file.
 const VERSION_WITHOUT_DICTIONARY: u32 = 2;
 /// The first format whose index has entries for principals.
@@ -124,7 +127,36 @@ pub(crate) fn load_dictionary(directory: &Path, format: Format) -> Result<Vec<u8
 
 /// Makes `dictionary` durable.
 pub(crate) fn write_dictionary(directory: &Path, dictionary: &[u8]) -> io::Result<()> {
+    write_dictionary_copy(directory, dictionary)?;
     write_copies(directory, DICTIONARY_FILE_NAME, &dictionary)
+}
+
+fn write_dictionary_copy(directory: &Path, dictionary: &[u8]) -> io::Result<()> {
+    match zstd::zstd_safe::get_dict_id_from_dict(dictionary) {
+        Some(id) => write_copies(
+            directory,
+            &format!("{DICTIONARY_COPY_PREFIX}{id}"),
+            &dictionary,
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Returns the intact copies of all dictionaries, and adds that of the current one if it is missing.
+pub(crate) fn load_dictionary_copies(directory: &Path) -> io::Result<Vec<Vec<u8>>> {
+    let read_dictionary =
+        |name: &str| decode_copies::<Vec<u8>>(&fs::read(directory.join(name)).ok()?);
+    let ids = list_numbered_entries(directory, DICTIONARY_COPY_PREFIX)?.into_iter();
+    let copies = Vec::from_iter(
+        ids.filter_map(|id| read_dictionary(&format!("{DICTIONARY_COPY_PREFIX}{id}"))),
+    );
+    if let Some(current) = read_dictionary(DICTIONARY_FILE_NAME)
+        && !copies.contains(&current)
+        && let Err(error) = write_dictionary_copy(directory, &current)
+    {
+        tracing::warn!(%error, "the dictionary is not copied; the next start retries");
+    }
+    Ok(copies)
 }
 
 /// Raises the version of the store's `format` to the current one. Its disk marker stays the same.

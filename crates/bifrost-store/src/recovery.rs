@@ -11,7 +11,7 @@ use bifrost_record::{CommunityId, VideoKey};
 use crate::StoreOptions;
 use crate::appender::Appender;
 use crate::database::Database;
-use crate::directory::{Format, list_numbered_entries};
+use crate::directory::{Format, list_numbered_entries, load_dictionary_copies};
 use crate::disk_marker::{has_discarded_frames, record_data_loss};
 use crate::engine::{Checkpoint, Engine};
 use crate::error::convert_io_error;
@@ -122,7 +122,9 @@ pub(crate) fn recover_store(
     };
     appender.end = recovery.durable_end.max(checkpoint.totals.log_end);
     let mut engine = Engine::new(appender, checkpoint.totals, replay_bytes);
-    let database = Database::new(format.community, log, index);
+    let mut database = Database::new(format.community, log, index);
+    let dictionaries = load_dictionary_copies(directory).map_err(convert_io_error)?;
+    database.codec.add_stored_dictionaries(&dictionaries);
     engine.outdated_format = format.is_outdated().then_some(format);
     repair_positions(&mut engine, &database, &options)?;
     Ok(Shared::new(

@@ -117,6 +117,29 @@ fn one_intact_copy_of_the_dictionary_suffices_and_none_is_an_error() {
 }
 
 #[test]
+fn log_stays_readable_after_an_earlier_dictionary_file_is_restored() {
+    for is_trained_without_copy in [false, true] {
+        let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(4, 300));
+        let path = directory.path().join("dictionary");
+        drop(open_training_store(directory.path()));
+        let backup = fs::read(&path).unwrap();
+        write_across_training(directory.path(), &mut model);
+        if is_trained_without_copy {
+            let is_copy =
+                |path: &std::path::PathBuf| path.to_string_lossy().contains("dictionary-");
+            let copy_paths = crate::list_files(directory.path())
+                .into_iter()
+                .filter(is_copy);
+            copy_paths.for_each(|path| fs::remove_file(path).unwrap());
+            drop(open_training_store(directory.path()));
+        }
+        fs::write(&path, backup).unwrap();
+        write_across_training(directory.path(), &mut model);
+        model.assert_durable_reads(&open_training_store(directory.path()));
+    }
+}
+
+#[test]
 fn version_2_store_is_upgraded_and_trains_a_dictionary() {
     let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(3, 300));
     drop(open_training_store(directory.path()));
