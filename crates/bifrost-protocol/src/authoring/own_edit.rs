@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use bifrost_record::{
-    Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_change_included,
-    is_change_redundant, is_protection_missing, merge_bodies,
+    Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_addition_removed,
+    is_change_included, is_change_redundant, is_protection_missing, merge_bodies,
 };
 
 use super::table::{Entry, MergeRecord, State, read_fetched_parent};
@@ -184,6 +184,10 @@ impl OwnEdit {
         if previous.deleted && self.is_text_change() {
             // A deletion of the whole description replaces no part of a change to its text.
             return body.deleted;
+        }
+        // The merge below leaves out each passage that `previous` has revised, with all its other words.
+        if is_addition_removed(&base, &self.edit.body, previous, body) {
+            return false;
         }
         let without_remainder = match base.deleted {
             true => base.into_owned(),

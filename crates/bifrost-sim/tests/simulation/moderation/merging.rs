@@ -303,6 +303,30 @@ fn unavailable_history_makes_a_conflict() {
 }
 
 #[test]
+fn unavailable_history_makes_a_conflict_of_an_edit_that_a_successor_revised() {
+    let mut simulation = start_partition(6);
+    add_tag(&mut simulation, 4, "draft");
+    let loser = change_body(&mut simulation, 2, |body| {
+        body.title = "Tide pools at midnight".to_owned();
+        body.tags.retain(|tag| tag != "draft");
+    });
+    set_title(&mut simulation, 3, "Tide pools at noon");
+    simulation.stop(9);
+    set_title(&mut simulation, 6, "Harbor lights");
+    extend_branch(&mut simulation, 6, 4);
+    simulation.run_for(seconds(120));
+    simulation.start(9);
+    simulation.run_for(seconds(120));
+    RIGHT[..4].iter().for_each(|index| simulation.stop(*index));
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 2, 0), "Harbor lights");
+    assert_eq!(
+        get_report(&simulation, &loser).conflict,
+        Some(ConflictCause::MissingHistory)
+    );
+}
+
+#[test]
 fn crash_at_any_time_reapplies_exactly_once() {
     for delay_ms in (0..400).step_by(25) {
         let mut simulation = start_partition(7);
