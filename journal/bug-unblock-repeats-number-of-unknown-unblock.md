@@ -11,15 +11,16 @@ edit. Two moderators on different sides of a partition had the same effect.
 clock no longer mattered, but an unknown earlier unblock still had a number as high if its moderator's clock was ahead, or it was signed in the
 same second. Seeds 4006501 and 4029267 showed that.
 
-A signer now adds 1 to its number for each unblocked revocation that it knows. A verifier does the same for the blocks that would cover the
-record, so a signer that has missed one is too low, whatever the clocks. Earlier signers did not count, so each new unblock says that it is counted,
-and stored records keep their validity. Cost: a new variant in the record, and so wire format 7.
+My second version let a signer add 1 for each unblock that it knew, and the verifier count those that concerned the record. The directed test
+passed, but all four seeds still failed: the verifier must hold the earlier unblock to count it, and there it was still elsewhere or lost with a disk.
 
-**What remains.** If the earlier block has also been undone, the verifier no longer counts it, and the signer's number for it can again stand for
-the missed unblock. My first version counted cancelled blocks too. I dropped it before running it: an unblock that arrives after the cancellation
-would then invalidate a stored edit, but only revocations may do that, since only they raise the epoch at every peer. Naming each known unblock
-in each record has no bound.
+Each unblock now also sets 3 of 32 bits, which the block's id selects, and a signer repeats the union beside the number, as in a Bloom filter.
+A verifier needs only the unblock that it checks. Earlier unblocks have no bits, and a small number has the same encoding as before, so stored
+records keep their bytes and validity. Cost: up to 5 more bytes in each record of an unblocked signer, and wire format 7.
+
+**What remains.** The bits can all come from other unblocks: once in 1,000 times after one, in 1.5% after three, and nearly always after
+60 (computed). Only then does the order depend on clocks again. An exact rule needs each record to name every unblock that its signer knows, which has no bound.
 
 **Test.** `unblock_reinstates_no_future_dated_edit_that_follows_an_unknown_unblock`, `unblock_outranks_an_unknown_unblock_under_a_fast_clock`,
-`unblock_under_a_slow_clock_revokes_no_edit_that_its_block_has_kept`, `edit_stays_valid_after_two_unblocks_that_its_author_has_not_counted`.
-`unblock_outranks_an_unknown_unblock_of_an_undone_block_under_a_fast_clock` is expected to fail.
+`unblock_under_a_slow_clock_revokes_no_edit_that_its_block_has_kept`, `edit_after_two_unblocks_without_masks_has_the_earlier_encoding_and_is_valid`.
+`unblock_outranks_60_unknown_unblocks_under_a_fast_clock` is expected to fail.

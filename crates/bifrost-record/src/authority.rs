@@ -26,11 +26,12 @@ pub enum Authority {
     /// A record of format 1, which may use any authority of that format that its signer has.
     Unnamed,
     /// The authorities of a signer whose target was unblocked, each with the highest
-    /// [`crate::Reinstatement::unblock_number`] that the signer knew for itself.
-    UnblockedGuest(u32),
-    UnblockedAppointment(IdPrefix128, u32),
-    UnblockedGrant(IdPrefix128, u32),
-    UnblockedCharter(u32),
+    /// [`crate::Reinstatement::unblock_number`] that the signer knew for itself in the low 32 bits,
+    /// and the union of their [`crate::Reinstatement::unblock_mask`]s in the high ones.
+    UnblockedGuest(u64),
+    UnblockedAppointment(IdPrefix128, u64),
+    UnblockedGrant(IdPrefix128, u64),
+    UnblockedCharter(u64),
 }
 
 /// The founding record. Its id is the community id.
@@ -180,25 +181,27 @@ impl Authority {
         self.split_unblock_number().0
     }
 
-    /// Returns [`Self::get_base`] and the unblock number, which is 0 if there is none.
-    pub(crate) fn split_unblock_number(self) -> (Self, u32) {
-        match self {
-            Self::UnblockedGuest(number) => (Self::Guest, number),
-            Self::UnblockedAppointment(id, number) => (Self::Appointment(id), number),
-            Self::UnblockedGrant(id, number) => (Self::Grant(id), number),
-            Self::UnblockedCharter(number) => (Self::Charter, number),
+    /// Returns [`Self::get_base`], the unblock number and the mask, which are 0 if there are none.
+    pub(crate) fn split_unblock_number(self) -> (Self, u32, u32) {
+        let (base, value) = match self {
+            Self::UnblockedGuest(value) => (Self::Guest, value),
+            Self::UnblockedAppointment(id, value) => (Self::Appointment(id), value),
+            Self::UnblockedGrant(id, value) => (Self::Grant(id), value),
+            Self::UnblockedCharter(value) => (Self::Charter, value),
             _ => (self, 0),
-        }
+        };
+        (base, value as u32, (value >> 32) as u32)
     }
 
     /// The inverse of [`Self::split_unblock_number`].
-    pub(crate) fn with_unblock_number(self, number: u32) -> Self {
+    pub(crate) fn with_unblock_number(self, number: u32, mask: u32) -> Self {
+        let value = u64::from(mask) << 32 | u64::from(number);
         match self {
-            _ if number == 0 => self,
-            Self::Charter => Self::UnblockedCharter(number),
-            Self::Guest => Self::UnblockedGuest(number),
-            Self::Appointment(id) => Self::UnblockedAppointment(id, number),
-            Self::Grant(id) => Self::UnblockedGrant(id, number),
+            _ if value == 0 => self,
+            Self::Charter => Self::UnblockedCharter(value),
+            Self::Guest => Self::UnblockedGuest(value),
+            Self::Appointment(id) => Self::UnblockedAppointment(id, value),
+            Self::Grant(id) => Self::UnblockedGrant(id, value),
             _ => self,
         }
     }

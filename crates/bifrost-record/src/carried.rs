@@ -45,6 +45,7 @@ pub struct SignedPart<'a> {
     pub timestamp_ms: u64,
     pub kind: PartKind,
     pub(crate) unblock_number: u32,
+    pub(crate) unblock_mask: u32,
     /// Whether it is one of the [`EditHeaders::list_cited_fixes`] of the edit that is checked.
     pub(crate) is_cited: bool,
     source: IdSource<'a>,
@@ -80,13 +81,14 @@ impl PartKind {
 impl SignedPart<'_> {
     /// Returns the part for the record `id`.
     pub fn from_id(id: RecordId, signer: PeerId, context: SigningContext, kind: PartKind) -> Self {
-        let (authority, unblock_number) = context.authority.split_unblock_number();
+        let (authority, unblock_number, unblock_mask) = context.authority.split_unblock_number();
         Self {
             signer,
             authority,
             timestamp_ms: context.timestamp_ms,
             kind,
             unblock_number,
+            unblock_mask,
             is_cited: false,
             source: IdSource::Known(id),
         }

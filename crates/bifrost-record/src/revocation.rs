@@ -89,9 +89,10 @@ pub struct Reinstatement {
     /// this number, which shows that it was signed after the unblock. The lowest number applies.
     /// It is 0 in record format 2, and without `until_ms`.
     pub unblock_number: u32,
-    /// Whether a signer adds 1 to the number in its [`Authority`] for this unblock. A number that
-    /// comes from another unblock then does not stand for this one too.
-    pub is_counted: bool,
+    /// The [`Authority`] of such a record must also have these bits, because an earlier unblock can
+    /// have a higher number. The bits that all unblocks of `revocation` share apply.
+    /// It is 0 without `unblock_number`.
+    pub unblock_mask: u32,
     pub reason: String,
     pub timestamp_ms: u64,
 }
@@ -105,7 +106,7 @@ enum IntervalEnd {
     Cancelled,
     Dated(u64),
     Numbered(u64, NonZeroU32),
-    Counted(u64, NonZeroU32),
+    Masked(u64, NonZeroU32, NonZeroU32),
 }
 
 impl From<Reinstatement> for EncodedReinstatement {
@@ -113,10 +114,10 @@ impl From<Reinstatement> for EncodedReinstatement {
         let end = match (value.until_ms, NonZeroU32::new(value.unblock_number)) {
             (None, _) => IntervalEnd::Cancelled,
             (Some(until_ms), None) => IntervalEnd::Dated(until_ms),
-            (Some(until_ms), Some(number)) if value.is_counted => {
-                IntervalEnd::Counted(until_ms, number)
-            }
-            (Some(until_ms), Some(number)) => IntervalEnd::Numbered(until_ms, number),
+            (Some(until_ms), Some(number)) => match NonZeroU32::new(value.unblock_mask) {
+                None => IntervalEnd::Numbered(until_ms, number),
+                Some(mask) => IntervalEnd::Masked(until_ms, number, mask),
+            },
         };
         Self(
             value.issuer,
@@ -133,11 +134,12 @@ impl From<EncodedReinstatement> for Reinstatement {
     fn from(encoded: EncodedReinstatement) -> Self {
         let EncodedReinstatement(issuer, authority, revocation, end, reason, timestamp_ms) =
             encoded;
-        let (until_ms, unblock_number) = match end {
-            IntervalEnd::Cancelled => (None, 0),
-            IntervalEnd::Dated(until_ms) => (Some(until_ms), 0),
-            IntervalEnd::Numbered(until_ms, number) | IntervalEnd::Counted(until_ms, number) => {
-                (Some(until_ms), number.get())
+        let (until_ms, unblock_number, unblock_mask) = match end {
+            IntervalEnd::Cancelled => (None, 0, 0),
+            IntervalEnd::Dated(until_ms) => (Some(until_ms), 0, 0),
+            IntervalEnd::Numbered(until_ms, number) => (Some(until_ms), number.get(), 0),
+            IntervalEnd::Masked(until_ms, number, mask) => {
+                (Some(until_ms), number.get(), mask.get())
             }
         };
         Self {
@@ -146,7 +148,7 @@ impl From<EncodedReinstatement> for Reinstatement {
             revocation,
             until_ms,
             unblock_number,
-            is_counted: matches!(end, IntervalEnd::Counted(..)),
+            unblock_mask,
             reason,
             timestamp_ms,
         }

@@ -85,6 +85,7 @@ fn make_cancelled_status(record: &VerifiedAuthority) -> Option<RevocationStatus<
         revocation: record.as_revocation()?,
         until_ms: None,
         unblock_number: 0,
+        unblock_mask: 0,
         is_complete: true,
     })
 }

@@ -15,6 +15,13 @@ use crate::Context;
 const MAX_TIMESTAMP_LEAD_MS: u64 = 60_000;
 /// Limit on the Unix time in an unblock number, so that a wrong clock leaves 2^28 higher numbers.
 const MAX_UNBLOCK_SECONDS: u64 = 0xF000_0000;
+/// The bits that an unblock sets in a mask of 32. Another unblock has all of them once in 1,000 times.
+const UNBLOCK_BIT_COUNT: usize = 3;
+
+/// Derives the bits from the id of `block`, so that its concurrent unblocks agree.
+fn compute_unblock_mask(block: &RecordId) -> u32 {
+    (block.0[..UNBLOCK_BIT_COUNT].iter()).fold(0, |mask, byte| mask | 1 << (byte % 32))
+}
 
 /// Collects the records of one command. They share a date and a reason.
 pub(crate) struct RecordSigner<'a> {
@@ -187,7 +194,10 @@ impl RecordSigner<'_> {
             revocation,
             until_ms,
             unblock_number,
-            is_counted: unblock_number > 0,
+            unblock_mask: match unblock_number {
+                0 => 0,
+                _ => compute_unblock_mask(&revocation),
+            },
             reason: self.reason.to_owned(),
             timestamp_ms: self.context.timestamp_ms,
         })

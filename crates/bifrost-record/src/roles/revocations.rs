@@ -18,6 +18,8 @@ pub struct RevocationStatus<'a> {
     pub until_ms: Option<u64>,
     /// The lowest [`Reinstatement::unblock_number`] among its reinstatements, or 0.
     pub unblock_number: u32,
+    /// The bits that the [`Reinstatement::unblock_mask`]s of all its reinstatements share, or 0.
+    pub unblock_mask: u32,
     /// Whether all its pages are stored. Until then it has no effect.
     pub is_complete: bool,
 }
@@ -41,17 +43,6 @@ impl RevocationStatus<'_> {
         let interval = self.revocation.from_ms..self.until_ms.unwrap_or(0);
         interval.contains(&timestamp_ms.min(UNBOUNDED_MS - 1))
     }
-}
-
-/// Returns the number of a signer that knows `reinstatements`: the highest of theirs, plus 1 for each
-/// revocation that a counted one ends.
-pub(super) fn combine_unblocks<'a>(reinstatements: impl Iterator<Item = &'a Reinstatement>) -> u32 {
-    let (mut number, mut counted_ids) = (0u32, BTreeSet::new());
-    for reinstatement in reinstatements {
-        number = number.max(reinstatement.unblock_number);
-        counted_ids.extend(reinstatement.is_counted.then_some(reinstatement.revocation));
-    }
-    number.saturating_add(counted_ids.len() as u32)
 }
 
 impl RoleTable {
@@ -172,13 +163,13 @@ impl RoleTable {
             .collect()
     }
 
-    /// Returns the highest number that a signer can derive from the stored unblocks.
+    /// Returns the highest [`Reinstatement::unblock_number`] of all stored records.
     pub fn find_last_unblock_number(&self) -> u32 {
         let records = (self.get_records().values()).chain(self.list_suspended_records());
-        combine_unblocks(records.filter_map(|record| match &**record {
-            AuthorityRecord::Reinstatement(signed) => Some(&signed.payload),
-            _ => None,
-        }))
+        records.fold(0, |number, record| match &**record {
+            AuthorityRecord::Reinstatement(signed) => number.max(signed.payload.unblock_number),
+            _ => number,
+        })
     }
 
     /// Returns whether a rollback has revoked an endorsement of the edit, of its original, or of
@@ -237,7 +228,7 @@ impl RoleTable {
         // The end of the interval is only a date, which does not show when a record was signed.
         let is_end_ignored = || {
             part.unblock_number < status.unblock_number
-                || status.unblock_number > 0 && self.has_missed_unblock(part, id)
+                || status.unblock_mask & !part.unblock_mask != 0
                 || matches!(part.kind, PartKind::Endorsement(kind) if kind != EndorsementKind::Review)
                     && !revocation.revoked_pages.is_empty()
                     && (part.compute_change_entry())
@@ -259,44 +250,6 @@ impl RoleTable {
         } else {
             Coverage::Unaffected
         }
-    }
-
-    /// Returns whether the number of `part`, whose id is `id`, is too low to count all unblocks that
-    /// concern it and have no higher number. Its signer then has that number from another unblock,
-    /// which was signed under a later clock.
-    ///
-    /// Each of those blocks covered `part` until its unblock, so no reinstatement invalidates a record.
-    fn has_missed_unblock(&self, part: &SignedPart<'_>, id: IdPrefix128) -> bool {
-        let is_owner_only = part.kind.needs_moderator();
-        let statuses = (self
-            .list_targets(part, part.authority)
-            .into_iter()
-            .flatten())
-        .flat_map(|target| self.list_target_revocations(target, is_owner_only))
-        .filter(|status| {
-            (1..=part.unblock_number).contains(&status.unblock_number)
-                && status.until_ms.is_some()
-                && status.revocation.until_ms == UNBOUNDED_MS
-                && part.timestamp_ms >= status.revocation.from_ms
-                && !self.is_exempt(status.revocation, part, id)
-        });
-        let (number, count) = statuses.fold((0, 0), |(number, count), status| {
-            let is_counted = (self.list_reinstatements(status.id))
-                .filter(|unblock| !is_owner_only || unblock.issuer == self.owner)
-                .all(|unblock| unblock.is_counted);
-            (
-                status.unblock_number.max(number),
-                count + u32::from(is_counted),
-            )
-        });
-        part.unblock_number < number.saturating_add(count)
-    }
-
-    /// Returns whether the kept list of `revocation` exempts `part`, whose id is `id`.
-    fn is_exempt(&self, revocation: &Revocation, part: &SignedPart<'_>, id: IdPrefix128) -> bool {
-        self.is_listed(&revocation.kept_pages, id)
-            || part.is_cited
-                && self.is_listed(&revocation.kept_pages, part.compute_citation_entry())
     }
 
     /// Returns whether all of `page_ids` are stored, and their contents ascend across pages.
@@ -335,6 +288,7 @@ impl RoleTable {
         };
         let unblock_numbers =
             list_reinstatements().map(|reinstatement| reinstatement.unblock_number);
+        let unblock_masks = list_reinstatements().map(|reinstatement| reinstatement.unblock_mask);
         let until_ms = list_reinstatements()
             .map(|reinstatement| reinstatement.until_ms)
             .fold(Some(revocation.until_ms), Option::min)
@@ -344,6 +298,9 @@ impl RoleTable {
             revocation,
             until_ms,
             unblock_number: unblock_numbers.min().unwrap_or(0),
+            unblock_mask: unblock_masks
+                .reduce(|mask, other| mask & other)
+                .unwrap_or(0),
             is_complete: self.complete_revocations.contains(&id),
         })
     }

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use super::RoleTable;
-use super::revocations::{Coverage, combine_unblocks};
+use super::revocations::Coverage;
 use crate::{
     Authority, Basis, EditHeaders, EndorsementKind, InviteId, PartKind, PeerId, RecordId,
     RevocationCommand, SignedPart, SigningContext, Target, UNBOUNDED_MS, VerifiedEdit,
@@ -144,6 +144,7 @@ impl RoleTable {
             // A record that is dated after an unblock may have been signed after it.
             .map(|status| super::RevocationStatus {
                 unblock_number: 0,
+                unblock_mask: 0,
                 ..status
             })
             .filter(move |status| self.get_coverage(status, part, *id) == Coverage::Covered)
@@ -190,10 +191,17 @@ impl RoleTable {
             .flat_map(|(target, is_owner_only)| self.list_target_revocations(target, is_owner_only))
             .filter(|status| status.until_ms != Some(UNBOUNDED_MS))
             .collect();
-        let unblock_number = combine_unblocks(
-            (revocations.iter()).flat_map(|status| self.list_reinstatements(status.id)),
-        );
-        context.authority = context.authority.with_unblock_number(unblock_number);
+        // This includes the unblocks of revocations whose pages have not all arrived.
+        let (number, mask) = (targets.into_iter().flatten())
+            .flat_map(|target| self.revocations.list_ids(target))
+            .flat_map(|id| self.list_reinstatements(id))
+            .fold((0, 0), |(number, mask), unblock| {
+                (
+                    unblock.unblock_number.max(number),
+                    unblock.unblock_mask | mask,
+                )
+            });
+        context.authority = context.authority.with_unblock_number(number, mask);
         revocations.sort_by_key(|status| status.revocation.from_ms);
         for status in revocations {
             if status.contains_timestamp(context.timestamp_ms) {
@@ -371,11 +379,7 @@ impl RoleTable {
     }
 
     /// Lists the targets that `part` is signed by or under, if it uses `authority`.
-    pub(super) fn list_targets(
-        &self,
-        part: &SignedPart<'_>,
-        authority: Authority,
-    ) -> [Option<Target>; 4] {
+    fn list_targets(&self, part: &SignedPart<'_>, authority: Authority) -> [Option<Target>; 4] {
         let (record, invite) = match authority {
             Authority::Appointment(id) => (Some(Target::Appointment(id)), None),
             Authority::Grant(id) => {

@@ -124,7 +124,7 @@ impl History {
                         revocation,
                         until_ms,
                         unblock_number: 0,
-                        is_counted: false,
+                        unblock_mask: 0,
                         reason,
                         timestamp_ms,
                     },

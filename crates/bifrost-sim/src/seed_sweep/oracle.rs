@@ -31,6 +31,7 @@ pub struct Part {
     pub needs_moderator: bool,
     uses_allowance: bool,
     unblock_number: u32,
+    unblock_mask: u32,
     /// For a fix that an edit only cites, the entry by which a kept list exempts that edit.
     citation_entry: Option<IdPrefix128>,
     /// For an endorsement without a review, the entry by which a revoked list names its change.
@@ -56,10 +57,8 @@ struct Coverage {
     revoked_ids: BTreeSet<IdPrefix128>,
     /// The lowest number among its unblocks.
     unblock_number: Option<u32>,
-    /// Whether it was signed without an end.
-    is_block: bool,
-    /// Whether signers count each of its unblocks.
-    is_counted: bool,
+    /// The bits that all its unblocks have.
+    unblock_mask: Option<u32>,
 }
 
 /// The effect of one set of role records.
@@ -84,7 +83,7 @@ fn derive_entry(domain: &str, id: RecordId) -> IdPrefix128 {
 
 impl Part {
     fn new(id: RecordId, signer: PeerId, authority: Authority, date_ms: u64) -> Self {
-        let (authority, unblock_number) = match authority {
+        let (authority, unblocks) = match authority {
             Authority::UnblockedGuest(number) => (Authority::Guest, number),
             Authority::UnblockedAppointment(id, number) => (Authority::Appointment(id), number),
             Authority::UnblockedGrant(id, number) => (Authority::Grant(id), number),
@@ -98,7 +97,8 @@ impl Part {
             date_ms,
             needs_moderator: false,
             uses_allowance: false,
-            unblock_number,
+            unblock_number: unblocks as u32,
+            unblock_mask: (unblocks >> 32) as u32,
             citation_entry: None,
             change_entry: None,
         }
@@ -367,6 +367,7 @@ impl Oracle {
                 self.is_authorized(&Part {
                     needs_moderator,
                     unblock_number: u32::MAX,
+                    unblock_mask: u32::MAX,
                     ..Part::new(RecordId::default(), signer, authority, u64::MAX - 1)
                 })
             })
@@ -395,32 +396,10 @@ impl Oracle {
         }
     }
 
-    /// Returns whether the number of `part` is below that of a signer that knows each unblock which
-    /// concerns `part`, and has no higher number.
-    fn has_missed_unblock(&self, part: &Part) -> bool {
-        let (mut max_number, mut count) = (0u32, 0);
-        for coverage in self.get_coverages(part) {
-            let revocation = &coverage.revocation;
-            if let Some(number @ 1..) = coverage.unblock_number
-                && number <= part.unblock_number
-                && coverage.is_block
-                && self.is_under_target(part, revocation.target)
-                && (revocation.target != Target::Key(self.owner) || revocation.issuer == self.owner)
-                && part.date_ms >= revocation.from_ms
-                && !([part.id.into()].iter().chain(&part.citation_entry))
-                    .any(|entry| coverage.kept_ids.contains(entry))
-            {
-                max_number = max_number.max(number);
-                count += u32::from(coverage.is_counted);
-            }
-        }
-        part.unblock_number < max_number.saturating_add(count)
-    }
-
     fn is_in_coverage(&self, part: &Part, coverage: &Coverage) -> bool {
         let (revocation, id) = (&coverage.revocation, part.id.into());
         let has_no_end = Some(part.unblock_number) < coverage.unblock_number
-            || coverage.unblock_number > Some(0) && self.has_missed_unblock(part)
+            || (coverage.unblock_mask).is_some_and(|mask| part.unblock_mask & mask != mask)
             || (part.change_entry).is_some_and(|entry| coverage.revoked_ids.contains(&entry));
         self.is_under_target(part, revocation.target)
             && (part.citation_entry).is_none_or(|entry| !coverage.kept_ids.contains(&entry))
@@ -443,7 +422,7 @@ fn list_coverages(records: &RoleRecords, pages: &RoleRecords) -> Vec<Coverage> {
         {
             let number = coverages[index].unblock_number.get_or_insert(u32::MAX);
             *number = payload.unblock_number.min(*number);
-            coverages[index].is_counted &= payload.is_counted;
+            *coverages[index].unblock_mask.get_or_insert(u32::MAX) &= payload.unblock_mask;
             let end_ms = &mut coverages[index].revocation.until_ms;
             match payload.until_ms {
                 Some(until_ms) => *end_ms = until_ms.min(*end_ms),
@@ -477,7 +456,6 @@ fn read_coverage(id: RecordId, revocation: &Revocation, pages: &RoleRecords) -> 
         kept_ids: read_list(&revocation.kept_pages)?,
         revoked_ids: read_list(&revocation.revoked_pages)?,
         unblock_number: None,
-        is_block: revocation.until_ms == u64::MAX,
-        is_counted: true,
+        unblock_mask: None,
     })
 }

@@ -30,11 +30,11 @@ fn rolled_back_edit_is_not_endorsed_while_its_holders_are_unreachable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an undone block's number stands for a missed unblock")]
-fn unblock_outranks_an_unknown_unblock_of_an_undone_block_under_a_fast_clock() {
+#[should_panic(expected = "known issue: a full mask leaves the order of unblocks to clocks")]
+fn unblock_outranks_60_unknown_unblocks_under_a_fast_clock() {
     assert_eq!(
-        unblock_on_both_sides(3_600_000, true),
+        unblock_on_both_sides(3_600_000, 60, false),
         "Video 0",
-        "known issue: an undone block's number stands for a missed unblock"
+        "known issue: a full mask leaves the order of unblocks to clocks"
     );
 }

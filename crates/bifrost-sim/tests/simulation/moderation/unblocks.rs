@@ -93,8 +93,12 @@ fn unblock_of_the_allowance_reinstates_no_future_dated_endorsement() {
 }
 
 /// Returns the title after moderator 1 has blocked and unblocked a vandal. It knows neither the owner's
-/// earlier unblock, nor the future-dated edit that followed it. With `is_undone`, the owner also undoes its block.
-pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64, is_undone: bool) -> String {
+/// earlier unblocks, nor the future-dated edit that followed them. With `is_undone`, the owner also undoes a block.
+pub(super) fn unblock_on_both_sides(
+    owner_clock_offset_ms: i64,
+    unblock_count: usize,
+    is_undone: bool,
+) -> String {
     let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 4, 0).with_catalog(1));
     let target = bifrost_record::Target::Key(simulation.get_peer_id(5));
     let block_and_unblock = |simulation: &mut Simulation, issuer| {
@@ -105,7 +109,7 @@ pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64, is_undone: bool)
     simulation.set_clock_offset(0, owner_clock_offset_ms);
     simulation.set_clock_offset(5, 86_400_000);
     simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5]]);
-    block_and_unblock(&mut simulation, 0);
+    (0..unblock_count).for_each(|_| block_and_unblock(&mut simulation, 0));
     submit_edit(&mut simulation, 5, 0, "Spam");
     if is_undone {
         let id = simulation
@@ -128,16 +132,16 @@ pub(super) fn unblock_on_both_sides(owner_clock_offset_ms: i64, is_undone: bool)
 
 #[test]
 fn unblock_reinstates_no_future_dated_edit_that_follows_an_unknown_unblock() {
-    for is_undone in [false, true] {
-        assert_eq!(unblock_on_both_sides(0, is_undone), "Video 0");
+    for unblock_count in [1, 60] {
+        assert_eq!(unblock_on_both_sides(0, unblock_count, false), "Video 0");
     }
 }
 
 #[test]
 fn unblock_outranks_an_unknown_unblock_under_a_fast_clock() {
     // With the first offset, both unblocks have the same number.
-    for offset_ms in [30_000, 3_600_000] {
-        assert_eq!(unblock_on_both_sides(offset_ms, false), "Video 0");
+    for (offset_ms, is_undone) in [(30_000, false), (3_600_000, false), (3_600_000, true)] {
+        assert_eq!(unblock_on_both_sides(offset_ms, 1, is_undone), "Video 0");
     }
 }
 
@@ -157,7 +161,7 @@ fn unblock_under_a_slow_clock_revokes_no_edit_that_its_block_has_kept() {
 }
 
 #[test]
-fn edit_stays_valid_after_two_unblocks_that_its_author_has_not_counted() {
+fn edit_after_two_unblocks_without_masks_has_the_earlier_encoding_and_is_valid() {
     let mut simulation = start_community(SimulationConfig::with_members(7, 4).with_catalog(1));
     let (target, community) = (get_target(&simulation, 2), simulation.get_community());
     for unblock_number in [1000, 1001] {
@@ -174,7 +178,7 @@ fn edit_stays_valid_after_two_unblocks_that_its_author_has_not_counted() {
             revocation: block.unwrap(),
             until_ms: Some(timestamp_ms),
             unblock_number,
-            is_counted: false,
+            unblock_mask: 0,
             reason: String::new(),
             timestamp_ms,
         };
