@@ -8,6 +8,6 @@ Proposals and unendorsed edits were not returned.
 **Cause.** The answer was one message with only valid edits, and the disk loss was remembered only in memory.
 
 **Fix.** Answers include those edits and have pages, which changes the message, and the number of neighbors still to ask is stored. A returned edit is settled if an ancestor
-of the winner made its change. A dismissal publishes nothing, so no other peer can return it; such a conflict is still listed again.
+of the winner made its change. Dismissals have [their own fix](bug-disk-loss-undoes-dismissal.md).
 
 **Test.** `merging/disk_loss.rs`.

@@ -68,6 +68,10 @@ pub(crate) enum PeerEvent {
     OwnWinnersRecovered,
     /// A neighbor has returned this own edit after a disk loss.
     OwnEditRecalled(VerifiedEdit),
+    /// The user has dismissed or resolved the conflict of this own edit.
+    OwnConflictClosed(EditId),
+    /// A neighbor has returned the proof of that after a disk loss.
+    OwnClosureRecalled(EditId),
     /// A read has found a corrupt value in the table of `authoring`.
     AuthoringTableDamaged,
 

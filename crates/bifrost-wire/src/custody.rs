@@ -42,9 +42,20 @@ pub enum CustodyMessage {
     /// The edit of a `Renew` is on the sender's disk.
     Renewed { id: EditId },
     /// The sender has lost its disk, and asks for the next page of its own edits that are no winners.
+    /// After the last one, it asks for those that have lost since.
     Recall,
     /// The answer to a `Recall`. A last page without edits is not sent.
     Recalled { edits: Vec<Edit>, has_more: bool },
+    /// The sender's closures, for the receiver to keep, or those of the receiver after a `Recall`.
+    Closures(Vec<Closure>),
+}
+
+/// States that the author of the edit `id` has dismissed or resolved its conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closure {
+    pub id: EditId,
+    /// A MAC of `id`, which only that author can compute.
+    pub tag: [u8; 16],
 }
 
 /// The edits of a batch.

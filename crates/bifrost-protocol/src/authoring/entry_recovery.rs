@@ -1,6 +1,6 @@
 //! Creates the entries of own edits again after a crash, a disk loss or corruption has lost them.
 
-use bifrost_record::{Authority, Validity, VerifiedEdit};
+use bifrost_record::{Authority, EditId, Validity, VerifiedEdit};
 
 use super::Authoring;
 use super::table::{EditFilter, Entry, MergeRecord, State, list_index};
@@ -51,6 +51,19 @@ impl Authoring {
             .parent()
             .and_then(|id| context.reader.get_edit(&id).ok()?);
         self.track_own_edit(context, edit, parent.as_ref());
+        if context.has_closure(edit.author(), &edit.id()) {
+            self.restore_closure(context, &edit.id());
+        }
+    }
+
+    /// Closes the entry of the edit `id` again, if it has one.
+    pub(crate) fn restore_closure(&mut self, context: &mut Context, id: &EditId) {
+        if let Ok(Some(edit)) = context.reader.get_edit(id)
+            && matches!(Entry::read(&*context.reader, edit.key(), id), Ok(Some(entry)) if entry.state != State::Closed)
+        {
+            self.update_entry(context, edit.key(), id, |entry| entry.state = State::Closed);
+            self.examine_own_edits(context, edit.key());
+        }
     }
 
     /// Like [`Self::recover_entry`], but if `edit` has lost, only its user can publish it again.

@@ -102,6 +102,7 @@ impl Authoring {
                     entry.state = State::Closed
                 });
                 self.examine_own_edits(context, entry.key);
+                context.push_event(PeerEvent::OwnConflictClosed(entry.rank.id));
                 Ok(())
             }
             _ => Err(CommandError::Conflict(format!("edit {id} has no conflict"))),

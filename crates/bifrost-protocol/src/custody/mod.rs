@@ -6,6 +6,7 @@
 
 mod acknowledgements;
 mod archive;
+mod closures;
 mod custodian;
 mod guest_limit;
 mod import;
@@ -70,6 +71,7 @@ struct LinkState {
     inbound: custodian::RequesterState,
     archive: archive::ArchiveState,
     recall: recall::RecallLinkState,
+    closures: closures::ClosureLinkState,
     /// The neighbor's key, which is needed after the link has closed.
     peer: Option<PeerId>,
     /// Whether the neighbor, which lost its disk, has been sent the waiting edits.
@@ -126,6 +128,7 @@ impl Component for Custody {
             CustodyMessage::Recalled { edits, has_more } => {
                 self.handle_recalled_edits(context, link, edits, has_more)?
             }
+            CustodyMessage::Closures(closures) => self.handle_closures(context, link, closures)?,
             CustodyMessage::Offer { ids } => self.handle_archive_offer(context, link, ids)?,
             CustodyMessage::Missing { indexes } => {
                 self.handle_archive_reply(context, link, &indexes)
@@ -146,6 +149,7 @@ impl Component for Custody {
             CustodyTimer::Review => self.review_retained_page(context),
             CustodyTimer::ArchiveOffer => self.repeat_archive_offers(context),
             CustodyTimer::Waiting => self.run_waiting_round(context),
+            CustodyTimer::Recall => self.repeat_recall_requests(context),
             CustodyTimer::PushCheck => self.advertise_if_unpushed(context),
         }
     }
@@ -157,6 +161,7 @@ impl Component for Custody {
                 self.schedule_dispatch(context);
                 self.start_archive_offers(context, link);
                 self.send_recall_request(context, link);
+                self.repeat_closures(context, link);
                 self.replace_lost_copies(context, link);
                 if let Some(neighbor) = context.links.get(&link) {
                     self.links.entry(link).or_default().peer = Some(neighbor.peer);
@@ -175,6 +180,7 @@ impl Component for Custody {
                 for link in context.links.keys().copied().collect::<Vec<_>>() {
                     self.start_archive_offers(context, link);
                     self.send_recall_request(context, link);
+                    self.repeat_closures(context, link);
                 }
             }
             PeerEvent::RolesChanged => {

@@ -4,15 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bifrost_record::{Edit, EditId, PeerId, RoleTable, Validity, VideoKey};
 
 use super::archive::{collect_batch, verify_batch};
+use super::closures::return_closures;
 use super::{Custody, CustodyMessage, check_batch_length};
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::sync::DiskState;
-use crate::runtime::MetadataTable;
+use crate::runtime::{CustodyTimer, MetadataTable, Timer};
 use crate::store::{Principal, StoreError, StoreReader, Table, VersionKind, Write};
 use crate::{Channel, Context, LinkId};
 
@@ -33,16 +35,22 @@ const MAX_EDIT_COUNT: usize = 64;
 /// The ancestors of a winner can still lose when a partition ends. Up to this age, they are listed first.
 const MAX_PAGED_ANCESTOR_AGE_MS: u64 = 7 * 86_400_000;
 
+/// How often a neighbor is asked for the edits that have lost since its listing.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
+
 /// A listing reads the videos twice, so that [`MAX_PAGE_COUNT`] omits the least important edits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Pass {
     LostOrRecent,
     /// The revoked edits, and the older ancestors of the winners.
     Remaining,
+    /// The edits that have lost since the listing began. A neighbor that is behind still showed them.
+    Changed,
 }
 
-/// The start of a page: a pass, a video, and the lowest id of its edits.
-type Cursor = (Pass, VideoKey, Option<EditId>);
+/// The start of a page: a pass, a video, and the lowest id of its edits. The video is a key, or in
+/// [`Pass::Changed`] a position of the store's change order.
+type Cursor = (Pass, u128, Option<EditId>);
 
 #[derive(Default)]
 pub(super) struct RecallState {
@@ -57,8 +65,11 @@ pub(super) struct RecallState {
 /// Each link carries at most one listing in each direction.
 pub(super) struct RecallLinkState {
     requested_page_count: usize,
-    expects_answer: bool,
-    /// The next page for the neighbor. `None` after the last one, and while one is read.
+    /// An empty last page is not sent, so this need not return to 0.
+    unanswered_count: usize,
+    /// The last position of the store at the neighbor's first request.
+    start_position: Option<u64>,
+    /// The next page for the neighbor. `None` while one is read.
     cursor: Option<Cursor>,
 }
 
@@ -66,8 +77,9 @@ impl Default for RecallLinkState {
     fn default() -> Self {
         Self {
             requested_page_count: 0,
-            expects_answer: false,
-            cursor: Some((Pass::LostOrRecent, VideoKey(0), None)),
+            unanswered_count: 0,
+            start_position: None,
+            cursor: Some((Pass::LostOrRecent, 0, None)),
         }
     }
 }
@@ -105,48 +117,83 @@ fn list_pass_ids(
         ancestor_id = parent_ids.remove(&id).flatten();
     }
     own_versions.retain(|(rank, validity)| {
-        let is_urgent = *validity != Validity::Revoked
-            && (parent_ids.contains_key(&rank.id) || rank.timestamp_ms >= since_ms);
-        is_urgent == (pass == Pass::LostOrRecent)
+        let has_lost = parent_ids.contains_key(&rank.id);
+        let is_urgent =
+            *validity != Validity::Revoked && (has_lost || rank.timestamp_ms >= since_ms);
+        match pass {
+            Pass::LostOrRecent => is_urgent,
+            Pass::Remaining => !is_urgent,
+            Pass::Changed => has_lost,
+        }
     });
     own_versions.iter().map(|(rank, _)| rank.id).collect()
 }
 
-/// Lists one page of the edits of `author` that are no winners, and returns the cursor of the next.
+/// Lists one page of the edits of `author` that are no winners. Returns the cursor of the next page,
+/// and whether that is due at once. The listing began at `start_position` of the store's change order.
 fn list_authors_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     author: PeerId,
     cursor: Cursor,
+    start_position: u64,
     since_ms: u64,
-) -> Result<(Vec<Edit>, Option<Cursor>), StoreError> {
-    let (pass, first_key, _) = cursor;
-    let mut edits = Vec::new();
-    let mut next_cursor =
-        (pass == Pass::LostOrRecent).then_some((Pass::Remaining, VideoKey(0), None));
-    let keys =
-        reader.list_principal_videos(Principal::Key(author), first_key, MAX_VIDEO_COUNT + 1)?;
-    for (index, key) in keys.into_iter().enumerate() {
-        if index == MAX_VIDEO_COUNT || edits.len() >= MAX_EDIT_COUNT {
-            next_cursor = Some((pass, key, None));
+) -> Result<(Vec<Edit>, Cursor, bool), StoreError> {
+    let (pass, first_index, _) = cursor;
+    let videos: Vec<(u128, VideoKey)> = match pass {
+        Pass::Changed => {
+            let after_position = (first_index as u64).saturating_sub(1);
+            let changes = reader.list_changes(after_position, MAX_VIDEO_COUNT + 1)?;
+            (changes
+                .iter()
+                .map(|change| (change.position.into(), change.winner.key)))
+            .collect()
+        }
+        _ => {
+            let (principal, first_key) = (Principal::Key(author), VideoKey(first_index));
+            let keys = reader.list_principal_videos(principal, first_key, MAX_VIDEO_COUNT + 1)?;
+            keys.into_iter().map(|key| (key.0, key)).collect()
+        }
+    };
+    let end_cursor = match pass {
+        Pass::LostOrRecent => (Pass::Remaining, 0, None),
+        Pass::Remaining => (Pass::Changed, u128::from(start_position) + 1, None),
+        Pass::Changed => (
+            pass,
+            videos.last().map_or(first_index, |(index, _)| index + 1),
+            None,
+        ),
+    };
+    let (mut edits, mut next_cursor) = (Vec::new(), end_cursor);
+    for (video_count, (index, key)) in videos.into_iter().enumerate() {
+        if video_count == MAX_VIDEO_COUNT || edits.len() >= MAX_EDIT_COUNT {
+            next_cursor = (pass, index, None);
             break;
         }
         let ids = list_pass_ids(reader, roles, author, (pass, key), since_ms).into_iter();
         edits.extend(
-            (ids.filter(|id| (pass, key, Some(*id)) >= cursor))
-                .filter_map(|id| reader.get_edit(&id).ok()?)
+            (ids.filter(|id| (pass, index, Some(*id)) >= cursor))
+                .filter_map(|id| Some((index, reader.get_edit(&id).ok()??)))
                 .take(MAX_EDIT_COUNT + 1),
         );
     }
-    if let Some(next_cursor @ (Pass::Remaining, ..)) = next_cursor
-        && pass == Pass::LostOrRecent
-        && edits.is_empty()
-    {
-        return list_authors_edits(reader, roles, author, next_cursor, since_ms);
+    if next_cursor.0 != pass && edits.is_empty() {
+        return list_authors_edits(reader, roles, author, next_cursor, start_position, since_ms);
     }
-    let batch = collect_batch(edits.iter().take(MAX_EDIT_COUNT).cloned());
-    let omitted_cursor = (edits.get(batch.len())).map(|edit| (pass, edit.key(), Some(edit.id())));
-    Ok((batch, omitted_cursor.or(next_cursor)))
+    let batch = collect_batch(
+        edits
+            .iter()
+            .take(MAX_EDIT_COUNT)
+            .map(|(_, edit)| edit.clone()),
+    );
+    if let Some((index, edit)) = edits.get(batch.len()) {
+        next_cursor = (pass, *index, Some(edit.id()));
+    }
+    Ok((
+        batch,
+        next_cursor,
+        pass != Pass::Changed || next_cursor != end_cursor,
+    ))
 }
 
 impl RecallState {
@@ -194,12 +241,21 @@ impl Custody {
         }
     }
 
+    pub(super) fn repeat_recall_requests(&mut self, context: &mut Context) {
+        for link in context.list_link_ids() {
+            if (self.links.get(&link)).is_some_and(|state| state.recall.requested_page_count > 0) {
+                self.request_recall_page(context, link);
+            }
+        }
+    }
+
     fn request_recall_page(&mut self, context: &mut Context, link: LinkId) {
         if let Some(state) = self.get_custody_link(context, link)
             && state.recall.requested_page_count < MAX_PAGE_COUNT
         {
             state.recall.requested_page_count += 1;
-            state.recall.expects_answer = true;
+            state.recall.unanswered_count += 1;
+            context.advance_timer(Timer::Custody(CustodyTimer::Recall), REPEAT_INTERVAL);
             context.send(link, Channel::Bulk, CustodyMessage::Recall);
         }
     }
@@ -208,6 +264,10 @@ impl Custody {
         if let Some(state) = self.get_custody_link(context, link)
             && state.recall.cursor.is_some()
         {
+            if state.recall.start_position.is_none() {
+                state.recall.start_position = Some(context.reader.get_last_position());
+                return_closures(context, link);
+            }
             self.recall.requesting_links.insert(link);
             self.answer_recall_request(context);
         }
@@ -222,7 +282,10 @@ impl Custody {
         let Some(link) = state.requesting_links.pop_first() else {
             return;
         };
-        let Some(cursor) = self.links.entry(link).or_default().recall.cursor.take() else {
+        let link_state = &mut self.links.entry(link).or_default().recall;
+        let Some((cursor, start_position)) =
+            link_state.cursor.take().zip(link_state.start_position)
+        else {
             return;
         };
         state.is_job_running = true;
@@ -234,19 +297,16 @@ impl Custody {
         let since_ms = context.unix_ms.saturating_sub(MAX_PAGED_ANCESTOR_AGE_MS);
         context.spawn_job(
             move || {
-                list_authors_edits(&*reader, &roles, author, cursor, since_ms).unwrap_or_default()
+                list_authors_edits(&*reader, &roles, author, cursor, start_position, since_ms)
+                    .unwrap_or((Vec::new(), cursor, false))
             },
-            move |this: &mut Self, context, (edits, next_cursor)| {
-                let has_more = next_cursor.is_some();
-                if let Some(state) = this.get_custody_link(context, link)
-                    && (has_more || !edits.is_empty())
-                {
-                    state.recall.cursor = next_cursor;
-                    context.send(
-                        link,
-                        Channel::Bulk,
-                        CustodyMessage::Recalled { edits, has_more },
-                    );
+            move |this: &mut Self, context, (edits, next_cursor, has_more)| {
+                if let Some(state) = this.get_custody_link(context, link) {
+                    state.recall.cursor = Some(next_cursor);
+                    if has_more || !edits.is_empty() {
+                        let message = CustodyMessage::Recalled { edits, has_more };
+                        context.send(link, Channel::Bulk, message);
+                    }
                 }
                 this.recall.is_job_running = false;
                 this.answer_recall_request(context);
@@ -262,10 +322,9 @@ impl Custody {
         has_more: bool,
     ) -> Result<(), Violation> {
         check_batch_length(edits.len().max(has_more.into()))?;
-        if !(self.get_custody_link(context, link))
-            .is_some_and(|state| std::mem::take(&mut state.recall.expects_answer))
-        {
-            return Ok(());
+        match self.get_custody_link(context, link) {
+            Some(state) if state.recall.unanswered_count > 0 => state.recall.unanswered_count -= 1,
+            _ => return Ok(()),
         }
         verify_batch(context, link, edits, move |_, context, edits| {
             for edit in edits {

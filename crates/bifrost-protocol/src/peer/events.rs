@@ -83,6 +83,8 @@ impl Peer {
             }
             PeerEvent::OwnWinnersRecovered => self.authoring.track_recovered_winners(context),
             PeerEvent::OwnEditRecalled(edit) => self.authoring.track_recalled_edit(context, &edit),
+            PeerEvent::OwnConflictClosed(id) => self.custody.publish_closure(context, id),
+            PeerEvent::OwnClosureRecalled(id) => self.authoring.restore_closure(context, &id),
             PeerEvent::AuthoringTableDamaged => self.authoring.recover_corrupt_entries(context),
             PeerEvent::WinnerRemoved(video) => {
                 self.authoring

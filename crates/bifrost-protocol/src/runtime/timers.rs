@@ -127,6 +127,8 @@ pub(crate) enum CustodyTimer {
     Waiting,
     /// Offers recently retained edits to neighboring archive peers.
     ArchiveOffer,
+    /// Asks the neighbors again for the own edits that a disk loss took.
+    Recall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -232,3 +232,66 @@ fn guest_learns_its_review_decisions_again_after_a_disk_loss() {
     simulation.run_for(seconds(300));
     assert_eq!(edits.map(|edit| get_report(&simulation, &edit)), expected);
 }
+
+#[test]
+fn edit_that_its_holder_still_shows_is_listed_once_it_loses() {
+    let mut simulation = start_with_disk_markers(7);
+    let (holders, others) = ([3, 4, 5], [0, 1, 6, 7, 8, 9]);
+    simulation.partition(&[vec![AUTHOR, 3, 4, 5], others.to_vec()]);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    extend_branch(&mut simulation, 6, 2);
+    simulation.run_for(seconds(60));
+    simulation.stop(AUTHOR);
+    simulation.partition(&[holders.to_vec(), [&others[..], &[AUTHOR]].concat()]);
+    replace_authors_disk(&mut simulation);
+    assert!(simulation.get_peer(AUTHOR).is_ready());
+    for index in [4, 5] {
+        simulation.stop(index);
+    }
+    simulation.partition(&[vec![AUTHOR, 3], others.to_vec()]);
+    simulation.run_for(seconds(600));
+    assert_eq!(get_body(&simulation, 3), get_body(&simulation, 6));
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [edit.id()]
+    );
+}
+
+#[test]
+fn only_the_dismissed_conflict_stays_closed_after_each_disk_loss() {
+    for is_offline in [false, true] {
+        let mut simulation = start_with_disk_markers(1);
+        simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+        let dismissed = set_title(&mut simulation, AUTHOR, "Left");
+        let listed = change_body(&mut simulation, AUTHOR, |body| body.synopsis += " Mine.");
+        set_title(&mut simulation, 6, "Right");
+        extend_branch(&mut simulation, 6, 2);
+        heal_partition(&mut simulation);
+        if is_offline {
+            simulation.partition(&[vec![AUTHOR], vec![0, 1, 3, 4, 5, 6, 7, 8, 9]]);
+            simulation.run_for(seconds(120));
+        }
+        (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(&dismissed.id()))).unwrap();
+        heal_partition(&mut simulation);
+        for _ in 0..2 {
+            replace_authors_disk(&mut simulation);
+            assert_eq!(
+                list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+                [listed.id()]
+            );
+            assert_eq!(get_outcome(&simulation, &dismissed), Outcome::Changed);
+        }
+    }
+}
+
+#[test]
+fn dismissal_outlasts_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(1);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = set_title(&mut simulation, AUTHOR, "Left");
+    set_title(&mut simulation, 6, "Right");
+    heal_partition(&mut simulation);
+    (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(&edit.id()))).unwrap();
+    replace_authors_disk(&mut simulation);
+    assert_eq!(list_own_ids(&simulation, AUTHOR, EditFilter::Conflict), []);
+}
