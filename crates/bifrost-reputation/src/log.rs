@@ -140,16 +140,21 @@ impl TransferLog {
         self.branch_id = branch_id.unwrap_or(self.branch_id);
     }
 
-    /// Adds the stored `runs` and their `increments` to a new log. Returns the keys of the
-    /// increments that are no longer needed.
+    /// Adds the stored `runs`, which are `None` if unreadable, and their `increments` to a new log.
+    /// Returns the keys of the increments that are no longer needed.
     pub fn load_runs(
         &mut self,
-        runs: &RunList,
+        runs: Option<&RunList>,
         increments: &RunIncrements,
         unix_seconds: u32,
     ) -> Vec<(PeerId, BranchId)> {
-        self.merge_runs(runs);
+        if let Some(runs) = runs {
+            self.merge_runs(runs);
+        }
         self.merge_increments(increments);
+        if runs.is_none() {
+            (self.runs).mark_incomplete(self.runs.get_next_sequence().max(unix_seconds));
+        }
         self.runs.retain_latest(MAX_RUN_COUNT);
         self.sequence = self.runs.get_next_sequence().max(unix_seconds);
         let is_obsolete = |(log_id, _): &(PeerId, BranchId)| {

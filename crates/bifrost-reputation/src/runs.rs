@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 /// Limit on the runs that a report lists.
 pub(crate) const MAX_LOG_ID_COUNT: usize = 16;
 
+/// The id of a run without bytes. It stands for all unknown runs up to its sequence number.
+const UNKNOWN_RUNS_ID: u32 = 0;
+
 const LOG_ID_PREFIX: [u8; 24] = *b"bifrost transfer log id:";
 
 /// Returns the reserved partner under which a report lists the run `run_id`.
@@ -75,9 +78,19 @@ impl RunList {
         sequences.max().unwrap_or(0).saturating_add(1)
     }
 
+    /// Records that the log may include runs up to `sequence` that this list lacks.
+    pub(crate) fn mark_incomplete(&mut self, sequence: u32) {
+        let run = Run {
+            sequence,
+            byte_count: 0,
+        };
+        self.merge_run(UNKNOWN_RUNS_ID, run);
+    }
+
     /// Returns whether a report with this list may include a run at `sequence` without listing it.
     pub(crate) fn may_omit_run(&self, sequence: u32) -> bool {
         self.0.len() >= MAX_LOG_ID_COUNT && self.0.values().all(|run| run.sequence >= sequence)
+            || (self.get_run(UNKNOWN_RUNS_ID)).is_some_and(|run| run.sequence >= sequence)
     }
 
     /// Returns whether a report with this list includes no byte of the run `run_id`.

@@ -54,7 +54,8 @@ pub struct CreditedGuest {
 #[derive(Default)]
 struct StoredLog {
     branch: Option<StoredBranch>,
-    runs: RunList,
+    /// `None` if the list is unreadable.
+    runs: Option<RunList>,
     subtotals: Subtotals,
     increments: RunIncrements,
     unpublished_log_id: Option<PeerId>,
@@ -73,10 +74,13 @@ impl StoredLog {
         for (key, value) in reader.list_metadata(Table::Transfers, &[], usize::MAX)? {
             match &key[..] {
                 BRANCH_KEY => log.branch = decode(&value).ok(),
-                RUNS_KEY => log.runs = decode(&value).unwrap_or_default(),
+                RUNS_KEY => log.runs = decode(&value).ok(),
                 UNPUBLISHED_KEY => log.unpublished_log_id = value[..].try_into().ok().map(PeerId),
                 _ => _ = log.insert_counters(&key, &value),
             }
+        }
+        if log.runs.is_none() && reader.get_metadata(Table::Transfers, RUNS_KEY) == Ok(None) {
+            log.runs = Some(RunList::default());
         }
         Ok(log)
     }
@@ -208,7 +212,7 @@ impl Transfers {
         );
         log.load_branches(stored.subtotals, branch_id);
         let unix_seconds = (context.unix_ms / 1000).try_into().unwrap_or(0);
-        for run in log.load_runs(&stored.runs, &stored.increments, unix_seconds) {
+        for run in log.load_runs(stored.runs.as_ref(), &stored.increments, unix_seconds) {
             for pair in &stored.increments[&run] {
                 context.save_run_increment(run, &pair.partner, None);
             }

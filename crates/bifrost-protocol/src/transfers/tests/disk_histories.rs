@@ -121,6 +121,33 @@ fn log_is_the_union_of_its_disk_and_all_recovered_reports() {
 }
 
 #[test]
+fn run_that_a_read_error_hid_from_a_report_counts_once() {
+    let (mut fixture, partner) = start_with_download(100);
+    let is_increment = |key: &[u8]| key.len() > 64;
+    let intact_entries = take_backup(&fixture);
+    let mut damaged_entries = intact_entries.clone();
+    for (key, value) in &mut damaged_entries {
+        if is_increment(key) || key == crate::trust::RUNS_KEY {
+            value.clear();
+        }
+    }
+    restore_backup(&mut fixture, &damaged_entries);
+    record_download(&mut fixture, partner, 1);
+    let report = fixture.context.reputation.prepare_publication();
+    for (key, value) in intact_entries {
+        if is_increment(&key) {
+            (fixture.context).write_metadata(Table::Transfers, &key, Some(value));
+        }
+    }
+    restart_component(&mut fixture);
+    (fixture.component).recover_transfer_log(&mut fixture.context, &report);
+    assert_eq!(
+        fixture.context.reputation.get_first_hand_bytes(&partner),
+        101
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: a disk loss after an undetected restore merges by maxima")]
 fn reports_from_before_and_after_an_undetected_restore_are_added_on_a_new_disk() {
     let (mut fixture, partner) = start_with_download(1);
