@@ -609,8 +609,12 @@ async fn history_does_not_call_an_ancestor_below_a_gap_concurrent() -> Result<()
     let cluster = launch_members().await?;
     publish_title(&cluster, READER, 1, "Tide").await?;
     cluster.stop_peer(READER, StopMode::Term).await?;
-    for synopsis in ["Missed", "Current"] {
-        patch_synopsis(&cluster, AUTHOR, synopsis).await?;
+    for tag in ["missed", "current"] {
+        read_text(
+            &cluster,
+            AUTHOR,
+            &format!("edit {} --add-tag {tag}", make_video_id(1)),
+        )?;
         cluster.wait_for_convergence(TIMEOUT).await?;
     }
     cluster.start_peer(READER).await?;
