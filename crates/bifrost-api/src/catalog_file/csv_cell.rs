@@ -3,6 +3,9 @@
 //! A text that starts like a formula gets a leading apostrophe. Import trims cells and converts
 //! line endings, so a text that this would change is enclosed in apostrophes.
 
+use bifrost_protocol::custody::ImportRow;
+use bifrost_store::CatalogReader;
+
 pub(super) fn encode_text(text: &str) -> String {
     if has_significant_space(text) {
         format!("'{text}'")
@@ -19,10 +22,59 @@ pub(super) fn decode_text(cell: &str) -> String {
     let enclosed_text = marked_text.and_then(|text| text.strip_suffix('\''));
     match enclosed_text.filter(|text| has_significant_space(text)) {
         Some(text) => text.to_owned(),
-        None => (marked_text.filter(|text| is_formula(text)).unwrap_or(cell))
-            .replace("\r\n", "\n")
-            .replace('\r', "\n"),
+        None => convert_line_endings(marked_text.filter(|text| is_formula(text)).unwrap_or(cell)),
     }
+}
+
+/// Corrects the texts of `row` that an export has enclosed, and that were edited or saved again since.
+/// Only the exported version shows which apostrophes and carriage returns are text.
+pub(crate) fn decode_edited_cells(
+    catalog: &CatalogReader,
+    mut row: ImportRow,
+) -> Result<ImportRow, String> {
+    let is_ambiguous = |text: &String| text.starts_with('\'') || text.contains('\r');
+    if let Some(id) = row.base
+        && row.synopsis.iter().chain([&row.title]).any(is_ambiguous)
+        && let Ok(Some(base)) = catalog.get_edit(&id)
+    {
+        row.title = decode_edited_text("title", row.title, &base.body.title)?;
+        row.synopsis = (row.synopsis)
+            .map(|text| decode_edited_text("synopsis", text, &base.body.synopsis))
+            .transpose()?;
+    }
+    Ok(row)
+}
+
+/// `text` is a result of [`decode_text`], whose cell was exported from `exported_text`.
+fn decode_edited_text(name: &str, mut text: String, exported_text: &str) -> Result<String, String> {
+    if !has_significant_space(exported_text) {
+        return Ok(text);
+    }
+    if !has_significant_space(&text)
+        && let Some(marked_text) = text.strip_prefix('\'')
+    {
+        match marked_text.strip_suffix('\'') {
+            Some(enclosed_text) => text = enclosed_text.to_owned(),
+            None if exported_text.starts_with('\'') => {}
+            None => {
+                return Err(format!(
+                    "the export has enclosed {name} in apostrophes; keep the text between them, or remove both"
+                ));
+            }
+        }
+    }
+    let converted_text = convert_line_endings(&text);
+    Ok(if converted_text == convert_line_endings(exported_text) {
+        exported_text.to_owned()
+    } else if exported_text.contains('\r') {
+        text
+    } else {
+        converted_text
+    })
+}
+
+fn convert_line_endings(text: &str) -> String {
+    text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
 fn is_formula(text: &str) -> bool {

@@ -16,6 +16,8 @@ use bifrost_record::VerifiedEdit;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Deserialize;
 
+pub(crate) use csv_cell::decode_edited_cells;
+
 /// Limit on one row. The largest description, fully escaped, takes 140 KB.
 const MAX_ROW_BYTES: usize = 1 << 20;
 /// Limit on the bytes that are parsed in order to find the end of an oversized row.

@@ -28,7 +28,7 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::removed_videos::fetch_removed_keys;
-use crate::catalog_file::{FileError, FileReader, Format};
+use crate::catalog_file::{FileError, FileReader, Format, decode_edited_cells};
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 use crate::upload::{create_file_problem, spawn_parser, spool_input};
@@ -176,10 +176,15 @@ fn parse_file(
     let mut duplicates = DuplicateFilter::default();
     let mut chunk = Chunk::default();
     let mut is_first_chunk = true;
+    let is_csv = matches!(file_reader.format, Format::Csv | Format::Tsv);
     let result = file_reader.read_rows(input, |line, row| {
         let row = row.and_then(|row| {
             let video = resolve_alias(catalog, row.video).map_err(|error| error.to_string())?;
-            Ok(ImportRow { video, ..row })
+            let row = ImportRow { video, ..row };
+            match is_csv {
+                true => decode_edited_cells(catalog, row),
+                false => Ok(row),
+            }
         });
         let row = row.map_err(ImportOutcome::Failed);
         match row.and_then(|row| duplicates.check_row(line, row)) {

@@ -89,6 +89,44 @@ fn video_id_is_one_part_of_a_query() {
 }
 
 #[test]
+fn edited_export_publishes_no_apostrophe_or_carriage_return_of_its_own() {
+    let peer = TestPeer::start_founder();
+    let import_changed_export = |synopsis: &str, change: fn(String) -> String| {
+        peer.send_json(
+            "PUT",
+            VIDEO_PATH,
+            json!({ "title": "Tide", "synopsis": synopsis, "protect": false }),
+        );
+        let export = peer.run_command(&["export", "--format", "csv"]).stdout;
+        let text = change(String::from_utf8(export).unwrap());
+        let status = peer
+            .send("POST", "/v1/import?format=csv", text.as_bytes())
+            .status;
+        json!([status, peer.get_json(VIDEO_PATH)["synopsis"]])
+    };
+    assert_eq!(
+        import_changed_export("One.\n", |text| text.replace("\n'", "\nTwo.'")),
+        json!([200, "One.\nTwo."])
+    );
+    assert_eq!(
+        import_changed_export("One.\n", |text| text.replace("\n'", "\n'Two.")),
+        json!([422, "One.\n"])
+    );
+    assert_eq!(
+        import_changed_export("Two.\n", |text| text.replace(".\n", ".\r\n")),
+        json!([200, "Two.\n"])
+    );
+    assert_eq!(
+        import_changed_export("One.\r\nTwo.", |text| text.replace('\r', "")),
+        json!([200, "One.\r\nTwo."])
+    );
+    assert_eq!(
+        import_changed_export("'One'", |text| text.replace("One", "Two")),
+        json!([200, "'Two'"])
+    );
+}
+
+#[test]
 fn import_reads_every_export_unchanged() {
     let peer = TestPeer::start_founder();
     let body =
