@@ -21,7 +21,7 @@ pub(super) async fn fetch_removed_keys(state: &ApiState) -> ApiResult<BTreeSet<V
     let links = state.call(|peer| peer.list_absence_sources()).await?;
     let lists = try_join_all(links.iter().map(|link| fetch_neighbor_keys(state, *link))).await?;
     if !lists.is_empty() && lists.iter().all(|(_, is_complete)| !is_complete) {
-        let detail = "no neighbor has listed the descriptions that were rolled back; retry later";
+        let detail = "no neighbor has listed the descriptions that were rolled back; retry later, or remove edit_id from the rows to create";
         let problem = Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail);
         return Err(problem.with_retry_after(Duration::from_secs(1)));
     }

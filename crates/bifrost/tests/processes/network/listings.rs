@@ -670,3 +670,33 @@ async fn whole_text_of_a_merged_correction_resolves_the_earlier_conflict() -> Re
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_history_of_several_windows_has_one_order() -> Result<()> {
+    let cluster = launch_members().await?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    let path = format!("/v1/videos/{}?timeout_ms=0", make_video_id(1));
+    for number in 0..1100 {
+        let body = json!({ "title": number.to_string(), "protect": false });
+        (cluster.get_client(OWNER)?)
+            .call_json("PUT".parse()?, &path, Some(&body))
+            .await?;
+    }
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    publish_title(&cluster, VANDAL, 1, "Spam").await?;
+    roll_back_vandal(&cluster).await?;
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let mut expected_titles = vec![json!("1099"), json!("Spam")];
+    expected_titles.extend((0..1100).rev().map(|number| json!(number.to_string())));
+    for limit in [1000, 300] {
+        let listing = (&*format_history_path(1), "versions", "cursor");
+        let items = list_all_pages(&cluster, READER, listing, || limit).await?;
+        assert!(
+            items.iter().map(|item| &item[0]).eq(&expected_titles),
+            "limit {limit}: {items:?}"
+        );
+        assert!(items[2..].iter().all(|item| item[1] == "ancestor"));
+    }
+    Ok(())
+}
