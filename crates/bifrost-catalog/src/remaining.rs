@@ -16,6 +16,8 @@ pub struct Exclusion {
     pub from_ms: u64,
     /// Decides exactly, for the edits that this peer holds.
     pub is_excluded: Arc<dyn Fn(EditHeaders) -> bool + Send + Sync>,
+    /// Whether all sources are asked despite a complete ancestry, which shows no concurrent edit.
+    pub is_exhaustive: bool,
 }
 
 /// What remains of a video without its revoked edits.

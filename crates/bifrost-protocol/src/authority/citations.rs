@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use bifrost_catalog::principal_scan::{list_affected_videos, list_first_copies, read_in_parallel};
 use bifrost_catalog::remaining::is_revoked;
-use bifrost_record::{IdPrefix128, RoleTable, Target, VerifiedAuthority};
+use bifrost_record::{IdPrefix128, RoleTable, Target, VideoKey};
 
 use super::scope::RecordSource;
 use crate::store::{Principal, StoreError, VersionSummary};
@@ -21,27 +21,38 @@ pub(super) fn list_moderator_principals(roles: &RoleTable, targets: &[Target]) -
         .collect()
 }
 
-/// Lists the entries that the kept lists of the rollback `records` need for the fixes of `principals`.
-pub(super) fn list_citation_entries(
+/// The revoked fixes that other authors' edits may go on citing.
+#[derive(Default)]
+pub(super) struct Citations {
+    /// The entries for the kept lists.
+    pub entries: Vec<IdPrefix128>,
+    /// The videos on which a cited protected fix would bury a concurrent one that this peer lacks.
+    pub anchored_keys: Vec<VideoKey>,
+}
+
+/// Lists the citations of the fixes of `principals`. `roles` has the rollback.
+pub(super) fn list_citations(
     source: &RecordSource,
     principals: Vec<Principal>,
-    records: Vec<VerifiedAuthority>,
-) -> Result<Vec<IdPrefix128>, StoreError> {
-    let (reader, mut roles) = (&*source.reader, RoleTable::clone(&source.roles));
-    for record in records {
-        roles.insert(record);
-    }
+    roles: &RoleTable,
+) -> Result<Citations, StoreError> {
+    let reader = &*source.reader;
     let read_video = |key| {
         let versions = list_first_copies(reader, key, &source.roles)?;
         let versions = Vec::from_iter(versions.into_iter().map(|(version, _)| version));
-        Ok(select_citations(&roles, &versions))
+        let is_anchored = versions.iter().any(|version| version.rank.anchor.is_some());
+        Ok((select_citations(roles, &versions), is_anchored))
     };
-    let (keys, mut entries) = (list_affected_videos(reader, principals)?, Vec::new());
-    read_in_parallel(reader, &keys, read_video, |_, video_entries| {
-        entries.extend(video_entries);
+    let keys = list_affected_videos(reader, principals)?;
+    let mut citations = Citations::default();
+    read_in_parallel(reader, &keys, read_video, |key, (entries, is_anchored)| {
+        if is_anchored && !entries.is_empty() {
+            citations.anchored_keys.push(key);
+        }
+        citations.entries.extend(entries);
         Ok(())
     })?;
-    Ok(entries)
+    Ok(citations)
 }
 
 /// `versions` are those of one video, the highest first. `roles` has the rollback.

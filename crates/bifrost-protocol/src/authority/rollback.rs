@@ -12,7 +12,7 @@ use bifrost_record::{
 };
 
 use super::AuthorityComponent;
-use super::citations::{list_citation_entries, list_moderator_principals};
+use super::citations::{list_citations, list_moderator_principals};
 use super::rollback_period::{Period, PeriodRecords};
 use super::rollback_preview::{RollbackEffect, RollbackPreview};
 use super::scope::{RecordSource, list_target_principals, list_target_videos};
@@ -46,12 +46,17 @@ pub struct RollbackRequest {
 
 pub(crate) type CommandResult<T> = Result<T, CommandError>;
 
+type CitationCallback = Box<
+    dyn FnOnce(&mut AuthorityComponent, &mut Context, &RollbackRequest, Result<Listing, StoreError>)
+        + Send,
+>;
+
 /// The records of a rollback's targets.
 struct Listing {
     period: Period,
     lists: Vec<PeriodRecords>,
     arrivals: Arc<ArrivalLog>,
-    /// The result of [`list_citation_entries`].
+    /// The result of [`list_citations`].
     citation_entries: Vec<IdPrefix128>,
 }
 
@@ -123,13 +128,8 @@ impl AuthorityComponent {
                         removed_count: effect.preview.removed_count,
                     }));
                 }
-                let exclusion = Exclusion {
-                    principals: (request.targets.iter())
-                        .flat_map(|target| list_target_principals(&context.roles, *target))
-                        .collect(),
-                    from_ms: effect.from_ms,
-                    is_excluded: Arc::new(move |headers| is_revoked(&effect.roles, headers)),
-                };
+                let exclusion =
+                    make_exclusion(context, &request, Arc::new(effect.roles), effect.from_ms);
                 let fetched_keys = effect.uncertain_keys.clone();
                 context.push_event(PeerEvent::RemainingEditsNeeded(
                     effect.uncertain_keys,
@@ -190,22 +190,79 @@ impl AuthorityComponent {
             move |this: &mut Self, context, listing| {
                 let principals = list_moderator_principals(&context.roles, &request.targets);
                 let draft = this.sign_draft_rollback(context, &request, listing);
-                let (mut listing, records) = match draft {
-                    Ok(draft) if !principals.is_empty() => draft,
-                    draft => return this.evaluate_draft_rollback(context, draft, limit, finish),
+                match draft {
+                    Ok((listing, records)) if !principals.is_empty() => {
+                        let mut roles = RoleTable::clone(&context.roles);
+                        for record in records {
+                            roles.insert(record);
+                        }
+                        let finish: CitationCallback =
+                            Box::new(move |this, context, request, listing| {
+                                let draft = this.sign_draft_rollback(context, request, listing);
+                                this.evaluate_draft_rollback(context, draft, limit, finish);
+                            });
+                        Self::add_citations(
+                            context,
+                            request,
+                            listing,
+                            Arc::new(roles),
+                            None,
+                            finish,
+                        );
+                    }
+                    draft => this.evaluate_draft_rollback(context, draft, limit, finish),
+                }
+            },
+        );
+    }
+
+    /// Sets the `citation_entries` of `listing`. `roles` has the draft. Without `fetched_keys`, the
+    /// neighbors are first asked for the fixes that a citation would bury.
+    fn add_citations(
+        context: &mut Context,
+        request: RollbackRequest,
+        listing: Listing,
+        roles: Arc<RoleTable>,
+        fetched_keys: Option<Vec<VideoKey>>,
+        finish: CitationCallback,
+    ) {
+        let principals = list_moderator_principals(&context.roles, &request.targets);
+        let (source, job_roles) = (RecordSource::new(context), roles.clone());
+        context.spawn_job(
+            move || {
+                let has_fetched = fetched_keys.is_some();
+                let mut listing = match fetched_keys {
+                    Some(keys) => listing.add_arrivals(&source, keys)?,
+                    None => listing,
                 };
-                let source = RecordSource::new(context);
-                context.spawn_job(
-                    move || {
-                        listing.citation_entries =
-                            list_citation_entries(&source, principals, records)?;
-                        Ok(listing)
-                    },
-                    move |this: &mut Self, context, listing| {
-                        let draft = this.sign_draft_rollback(context, &request, listing);
-                        this.evaluate_draft_rollback(context, draft, limit, finish);
-                    },
-                );
+                let citations = list_citations(&source, principals, &job_roles)?;
+                listing.citation_entries = citations.entries;
+                let keys =
+                    Some(citations.anchored_keys).filter(|keys| !has_fetched && !keys.is_empty());
+                Ok((listing, keys))
+            },
+            move |this: &mut Self, context, result| match result {
+                Ok((listing, Some(keys))) => {
+                    let exclusion = Exclusion {
+                        is_exhaustive: true,
+                        ..make_exclusion(context, &request, roles.clone(), request.since_ms)
+                    };
+                    context.push_event(PeerEvent::RemainingEditsNeeded(
+                        keys.clone(),
+                        Some(exclusion),
+                        Callback::new(move |_: &mut Self, context, ()| {
+                            Self::add_citations(
+                                context,
+                                request,
+                                listing,
+                                roles,
+                                Some(keys),
+                                finish,
+                            );
+                        }),
+                    ));
+                }
+                result => finish(this, context, &request, result.map(|(listing, _)| listing)),
             },
         );
     }
@@ -311,6 +368,23 @@ impl AuthorityComponent {
             )?;
         }
         Ok(())
+    }
+}
+
+/// Returns what neighbors must leave out for `request`. `roles` has its draft.
+fn make_exclusion(
+    context: &Context,
+    request: &RollbackRequest,
+    roles: Arc<RoleTable>,
+    from_ms: u64,
+) -> Exclusion {
+    Exclusion {
+        principals: (request.targets.iter())
+            .flat_map(|target| list_target_principals(&context.roles, *target))
+            .collect(),
+        from_ms,
+        is_excluded: Arc::new(move |headers| is_revoked(&roles, headers)),
+        is_exhaustive: false,
     }
 }
 

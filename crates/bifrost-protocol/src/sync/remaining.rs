@@ -309,7 +309,8 @@ impl Synchronizer {
         lookup: &mut RemainingLookup,
     ) -> bool {
         let mut has_progress = false;
-        let is_reliable = self.rank_partner(context, link) == (true, true);
+        let is_reliable = self.rank_partner(context, link) == (true, true)
+            && !is_exhaustive(lookup.exclusion.as_ref());
         lookup.unasked_keys.extend(&keys[answers.len()..]);
         for (key, (edit, mut is_certain)) in keys.iter().zip(answers) {
             if let Some(edit) = edit {
@@ -352,6 +353,10 @@ impl RemainingLookup {
     }
 }
 
+fn is_exhaustive(exclusion: Option<&Exclusion>) -> bool {
+    exclusion.is_some_and(|exclusion| exclusion.is_exhaustive)
+}
+
 /// Removes videos from `keys` until the uncertain ones among them fill a request.
 fn take_items(
     reader: &dyn StoreReader,
@@ -365,7 +370,8 @@ fn take_items(
     let make_item = |key| {
         let remaining =
             bifrost_catalog::remaining::find_remaining_edit(reader, roles, key, &is_excluded);
-        let remaining = remaining.ok().filter(|remaining| !remaining.is_certain)?;
+        let remaining = (remaining.ok())
+            .filter(|remaining| !remaining.is_certain || is_exhaustive(exclusion))?;
         let item = FetchItem {
             key: ShortKey::from_key(key),
             held: (remaining.best).map(|best| HeldVersion::from_rank(salt, &best.rank)),

@@ -260,6 +260,27 @@ fn rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_was_unprotected_sinc
 }
 
 #[test]
+fn rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_the_owner_lacks() {
+    let mut simulation = start_with_one_video(11);
+    set_role(&mut simulation, 0, 2, Role::Moderator);
+    simulation.stop(0);
+    simulation.configure(0, |config, _| config.archive = Some(false));
+    let concurrent_fix = submit_fix(&mut simulation, 2, 0, "Protected", true);
+    simulation.set_clock_offset(MODERATOR, 1000);
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Spam", true);
+    simulation.wait_until_shown(seconds(5), &fix);
+    simulation.run_for(seconds(120));
+    simulation.start(0);
+    simulation.run_for(seconds(20));
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Spam", false);
+    simulation.wait_until_shown(seconds(5), &fix);
+    add_tag(&mut simulation, 3, "noir");
+    assert!(!simulation.get_store(0).has_durable_edit(&concurrent_fix));
+    roll_back_key(&mut simulation, MODERATOR, false);
+    wait_until_titles(&mut simulation, &["Protected"]);
+}
+
+#[test]
 fn edit_is_not_accepted_before_the_queued_edit_that_it_undoes() {
     let mut simulation = start_community(SimulationConfig::with_members(1, 5).with_catalog(1));
     simulation.partition(&[vec![0], (1..5).collect()]);
