@@ -15,5 +15,8 @@ the rollback; in the other it signs the same bytes within the period, with a clo
 messages at the same times, but the first edit must stay and the second must go. `--block` chooses to revoke both. Without it both stay, and
 repeating the rollback after the edit has arrived revokes it.
 
+A second model checked this argument. It also holds if other peers receive the edit before the rollback, as in the test: in the first run the
+member then returns at the time at which it signs in the second.
+
 **Test:** `rollback_covers_an_unreceived_backdated_edit_under_a_grant_from_the_period`,
 `rollback_keeps_an_unreceived_edit_that_a_new_member_wrote_as_a_guest`, `rollback_covers_an_unreceived_backdated_edit_of_an_older_member`.

@@ -16,5 +16,10 @@ and one more revalidation of the target at every peer for each supplement; each 
 was timed. A member that can reach neither a holder nor a supplement has the same inputs as if the edit had never been endorsed, so it still
 endorses it.
 
+I later built the first of those designs. For all rollbacks, it failed `guests_conflict_is_endorsed_after_the_rollback_of_the_winner`: the
+rollback of a vandal kept an honest guest's edit from being shown. For rollbacks of the allowance alone, it passed the test below, and of 92 others
+failed only one, which sets up this very bug. I dropped that too. After the usual response to an attack, no honest edit that is still pending from it would be
+endorsed, and the bug would remain for an edit from before the period and for the rollback of a member. The guest can also sign the same text again at any time.
+
 **Test.** `rolled_back_edit_that_the_moderator_lacked_is_not_endorsed_again` and the other tests of `supplements.rs`.
 `rolled_back_edit_is_not_endorsed_while_its_holders_are_unreachable` is expected to fail.

@@ -9,4 +9,4 @@ another guest, whose links to members a partition had cut 19 s before. They had 
 
 **Fix.** The search for a member skips the links whose packets the partition drops.
 
-**Test.** The seed, which passed with this change alone. It is not in the test suite, because every change of the protocol changes its run.
+**Test.** The seed, which passed afterwards. It is not in the test suite, because every change of the protocol changes its run.

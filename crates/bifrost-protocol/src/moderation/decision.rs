@@ -8,7 +8,7 @@ use bifrost_record::{
     encode, format_acceptance_summary, merge_edit, remove_undone_changes,
 };
 
-use super::enforcement::enforce_own_rejection;
+use super::enforcement::enforce_stored_rejection;
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
@@ -122,7 +122,7 @@ impl Moderation {
         let OwnDecision { edit, signed } = own_decision;
         let decision = signed.payload.clone();
         self.store_decision(context, Some(&edit), &signed, true)?;
-        enforce_own_rejection(context, &edit);
+        enforce_stored_rejection(context, &edit);
         let replicated = self.index_rejection(context, &decision.edit);
         let author = edit.author();
         context.defer_until_durable(move |this: &mut Self, context| {
@@ -344,6 +344,9 @@ impl Moderation {
         let signed = signed.verify(&context.community)?.into_signed();
         let result = (self.store_decision(context, edit.as_ref(), &signed, is_logged))
             .inspect_err(|error| tracing::warn!(%error, "cannot store a review decision"));
+        if let Some(fix) = edit.filter(|edit| edit.is_fix()) {
+            enforce_stored_rejection(context, &fix);
+        }
         Ok(result.is_ok())
     }
 }

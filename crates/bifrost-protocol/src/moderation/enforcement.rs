@@ -2,13 +2,14 @@
 //! the undo of a revocation has made valid again.
 //!
 //! Validity depends only on role records, so a moderator's peer revokes that endorsement or edit.
-//! If an undo could make it valid, the rejecting moderator does so with its decision.
+//! If an undo could make it valid, the rejecting moderator does so with its decision. The owner does
+//! so for a fix.
 
 use std::time::Duration;
 
 use bifrost_record::{
-    Authority, EndorsementKind, RevocationCommand, RoleTable, Validity, VerifiedEdit, VideoKey,
-    decode, encode,
+    Authority, AuthorityRecord, EndorsementKind, RevocationCommand, RevocationStatus, RoleTable,
+    Validity, VerifiedEdit, VideoKey, decode, encode,
 };
 
 use super::{ENFORCEMENT_PREFIX, Moderation, ModerationTimer};
@@ -29,9 +30,18 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
         return false;
     }
     if winner.get_headers().get_endorsement_part().is_some() {
+        // The provenance of a guest's edit names no endorsement while its header is revoked.
+        let kind = match winner.header.payload.authority.get_base() {
+            Authority::Guest => (winner.endorsement.as_ref()).map(|signed| signed.payload.kind),
+            _ => roles.get_provenance(winner).endorsement,
+        };
         return context.is_rejected(winner)
-            && (roles.get_provenance(winner).endorsement)
-                .is_some_and(|kind| kind != EndorsementKind::Review);
+            && kind.is_some_and(|kind| kind != EndorsementKind::Review);
+    } else if winner.is_fix() {
+        // Only the owner revokes a fix, and no moderator may make it revoke one that was always valid.
+        return context.peer_id() == roles.get_owner()
+            && context.is_rejected(winner)
+            && (roles.check_edit(winner) == Validity::Revoked || was_reinstated(roles, winner));
     }
     // Only the rejecting moderator revokes a member's edit, so that its rollback covers that too.
     // The owner takes over the rejections that its removal has kept.
@@ -42,17 +52,44 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
             roles.get_owner()
         }
     };
-    !winner.is_fix()
-        && !roles.is_moderator(&winner.author())
+    !roles.is_moderator(&winner.author())
         && matches!(
             read_review_decision(&*context.reader, roles, &winner.get_change_id()),
             Ok(Some(decision)) if decision.accepted_as.is_none() && get_enforcer(decision.moderator) == context.peer_id()
         )
 }
 
-/// Revokes `edit`, which this peer has just rejected, if only other revocations keep it invalid. This
+/// Returns whether `fix` is dated before the undo of a revocation that had sent it to review.
+fn was_reinstated(roles: &RoleTable, fix: &VerifiedEdit) -> bool {
+    let undos = roles
+        .get_records()
+        .values()
+        .filter_map(|record| match &**record {
+            AuthorityRecord::Reinstatement(signed) => Some(&signed.payload),
+            _ => None,
+        });
+    undos
+        .filter(|undo| undo.issuer == roles.get_owner() && undo.until_ms.is_none())
+        .filter(|undo| fix.rank().timestamp_ms <= undo.timestamp_ms)
+        .filter_map(|undo| roles.get_revocation(&undo.revocation))
+        .any(|status| {
+            let revocation = status.revocation;
+            let until_ms = Some(revocation.until_ms);
+            let status = RevocationStatus { until_ms, ..status };
+            // A rollback of the fix itself sends it to no review.
+            (fix.get_headers()
+                .list_parts()
+                .skip(revocation.is_rollback().into()))
+            .any(|part| {
+                roles.is_under_target(&part, revocation.target)
+                    && roles.is_covered_by(&part, &status)
+            })
+        })
+}
+
+/// Revokes `edit`, whose rejection this peer has just stored, if only other revocations keep it invalid. This
 /// peer may be offline when one of them is undone.
-pub(super) fn enforce_own_rejection(context: &mut Context, edit: &VerifiedEdit) {
+pub(super) fn enforce_stored_rejection(context: &mut Context, edit: &VerifiedEdit) {
     let has_authority = edit.endorsement.is_some()
         || matches!(
             edit.header.payload.authority.get_base(),
@@ -60,7 +97,7 @@ pub(super) fn enforce_own_rejection(context: &mut Context, edit: &VerifiedEdit) 
         );
     // After an undo, any other edit is a proposal or is pending.
     if has_authority
-        && !edit.is_protected()
+        && (edit.is_fix() || !edit.is_protected())
         && matches!(
             context.roles.check_edit(edit),
             Validity::Revoked | Validity::Unauthorized

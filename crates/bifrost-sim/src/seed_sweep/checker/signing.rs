@@ -233,6 +233,10 @@ fn check_revoked_endorsement(
 ) -> CheckResult {
     let disk = ledger.get_disk(revocation.issuer);
     let is_covered = |part: &Part| disk.oracle.is_covered_by(part, id) == Some(true);
+    let was_revoked_before = |copy: &EditCopy| {
+        (ledger.list_oracles())
+            .any(|oracle| !oracle.authorized_records.contains_key(&id) && oracle.is_revoked(copy))
+    };
     for copy in disk.copies.values().flatten() {
         let (header, endorsement) = &copy.headers[0];
         let is_issuer_responsible = || {
@@ -240,10 +244,12 @@ fn check_revoked_endorsement(
                 .is_some_and(|moderator| [moderator, ledger.keys[0]].contains(&revocation.issuer))
         };
         require!(
-            // Only its rejecter or the owner revokes a header, which must need no endorsement and be no fix.
+            // Only its rejecter or the owner revokes a header, which must need no endorsement. Only the
+            // owner revokes a fix, and only one that another revocation has covered.
             (!is_covered(header)
                 || copy.edit.header.payload.authority.get_base() != Authority::Guest
-                    && !copy.edit.is_fix()
+                    && (!copy.edit.is_fix()
+                        || revocation.issuer == ledger.keys[0] && was_revoked_before(copy))
                     && is_issuer_responsible())
                 && (!endorsement.iter().chain([header]).any(is_covered)
                     || is_rejected(simulation, &revocation.issuer, copy.edit.get_change_id())),

@@ -21,6 +21,7 @@ mod missing_versions;
 mod outcomes;
 mod pending_edits;
 mod provenance;
+mod rejected_edits;
 mod removed_descriptions;
 mod replication;
 mod restoration;

@@ -1,0 +1,91 @@
+//! No undo publishes a rejected fix, or the rejected edit of a blocked guest.
+
+use bifrost_record::RevocationCommand;
+
+use super::review::wait_until_queued;
+use super::revocations::get_target;
+use super::*;
+
+const REVIEWER: usize = 1;
+const MODERATOR: usize = 2;
+const GUEST: usize = 6;
+
+/// Returns a community whose owner is cut off.
+fn start_without_owner() -> Simulation {
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 3, 3, 1).with_catalog(1));
+    simulation.partition(&[vec![0], (1..=GUEST).collect()]);
+    simulation
+}
+
+fn reject_edit(simulation: &mut Simulation, edit: &VerifiedEdit) {
+    wait_until_queued(simulation, seconds(600), &[REVIEWER], &[edit]);
+    (simulation.call(REVIEWER, |peer| peer.decide_review(&edit.id(), false, ""))).unwrap();
+    simulation.run_for(seconds(30));
+}
+
+/// Lets the owner undo its revocation, and forgets what the peers have shown before.
+fn undo_command(simulation: &mut Simulation, command: RevocationCommand) {
+    let mut statuses = simulation.get_peer(0).get_roles().list_revocations();
+    let id = statuses
+        .find(|status| status.revocation.command == command)
+        .unwrap()
+        .id;
+    drop(statuses);
+    simulation.take_observations();
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(120));
+}
+
+fn was_shown(simulation: &Simulation, edit: &VerifiedEdit) -> bool {
+    list_shown(simulation).any(|(_, shown)| shown.id() == edit.id())
+}
+
+#[test]
+fn undo_of_a_guests_block_never_shows_its_rejected_edit() {
+    let mut simulation = start_without_owner();
+    let edit = submit_edit(&mut simulation, GUEST, 0, "Rejected");
+    simulation.run_for(seconds(30));
+    assert!(simulation.is_showing(3, &edit));
+    let target = get_target(&simulation, GUEST);
+    (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.heal();
+    reject_edit(&mut simulation, &edit);
+    undo_command(&mut simulation, RevocationCommand::Block);
+    assert!(!was_shown(&simulation, &edit));
+}
+
+#[test]
+fn undo_of_a_removal_does_not_publish_a_rejected_fix() {
+    for is_owner_absent in [false, true] {
+        let mut simulation = start_without_owner();
+        let fix = submit_fix(&mut simulation, MODERATOR, 0, "Rejected", true);
+        simulation.run_for(seconds(30));
+        let key = fix.author();
+        (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+        if is_owner_absent {
+            // The owner's peer never gets the fix for review.
+            let records = simulation.get_peer(0).get_roles().get_records().clone();
+            simulation.run_for(seconds(1));
+            simulation.stop(0);
+            for record in records.values().chain(records.values()) {
+                let record = bifrost_record::AuthorityRecord::clone(record);
+                let _ = simulation.call(REVIEWER, |peer| peer.submit_authority_record(record));
+            }
+        }
+        simulation.heal();
+        if !is_owner_absent {
+            wait_until_queued(&mut simulation, seconds(600), &[0], &[&fix]);
+        }
+        reject_edit(&mut simulation, &fix);
+        if is_owner_absent {
+            simulation.start(0);
+            simulation.run_for(seconds(60));
+        }
+        undo_command(&mut simulation, RevocationCommand::Demotion);
+        assert!(is_owner_absent || !was_shown(&simulation, &fix));
+        assert!(simulation.is_converged());
+        assert_eq!(get_title(&simulation, 3, 0), "Video 0");
+        let fix = submit_fix(&mut simulation, MODERATOR, 0, "Later", true);
+        simulation.wait_until_shown(seconds(30), &fix);
+    }
+}
