@@ -7,6 +7,8 @@
 **Cause.** Without a winner, the examination called every edit `waiting`. That suits an edit that goes to review, but a decided one never does.
 
 **Fix.** As under a winner, the edit is `revoked` if its moderator's fix is, and otherwise a conflict. The conflict is an overlap with the
-deletion, because that kind is examined again after an undo.
+deletion, because that kind is examined again after an undo. That missed a reapplication that a moderator accepted as it was,
+as a model that tested the fix on real processes found; it now counts too.
 
-**Test.** `accepted_edit_of_a_removed_description_is_a_conflict_until_the_undo`.
+**Test.** `accepted_edit_of_a_removed_description_is_a_conflict_until_the_undo` and
+`accepted_reapplication_of_a_removed_description_is_a_conflict_until_the_undo`.

@@ -4,7 +4,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
 use bifrost_protocol::authoring::{Change, EditRequest};
-use bifrost_protocol::authoring::{ConflictCause, Outcome, Resolution};
+use bifrost_protocol::authoring::{ConflictCause, Outcome, Resolution, ResolvedConflict};
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::{BLANK_TITLE_MESSAGE, SubmitError, deduplicate_tags, is_blank};
 use bifrost_protocol::sync::{HistoryQuery, HistoryScope};
@@ -109,15 +109,33 @@ impl TextFields {
         }
     }
 
+    fn is_complete(&self) -> bool {
+        self.title.is_some() && self.tags.is_some() && self.synopsis.is_some()
+    }
+
+    /// Fetches the `versions` for [`Self::resolve_edit`]. That can take seconds, so read the winner afterwards.
+    pub async fn fetch_versions(
+        &self,
+        state: &ApiState,
+        edit: &VerifiedEdit,
+        is_local: bool,
+    ) -> ApiResult<Vec<VerifiedEdit>> {
+        match self.is_complete() {
+            true => Ok(Vec::new()),
+            false => fetch_versions(state, edit, is_local).await,
+        }
+    }
+
     /// Merges `edit` into `winner`, with the words of `edit` where they conflict, and then applies
-    /// these fields. Also returns the earlier own conflicts whose changes the result is known to have.
+    /// these fields. Also returns the own conflicts that the result ends.
     pub async fn resolve_edit(
         mut self,
         state: &ApiState,
         edit: &VerifiedEdit,
         winner: Option<&VerifiedEdit>,
+        versions: Vec<VerifiedEdit>,
         is_local: bool,
-    ) -> ApiResult<(Body, Vec<EditId>)> {
+    ) -> ApiResult<(Body, Vec<ResolvedConflict>)> {
         if self.title.as_deref().is_some_and(is_blank) {
             return Err(Problem::bad_request(BLANK_TITLE_MESSAGE));
         }
@@ -129,23 +147,29 @@ impl TextFields {
             deduplicate_tags(tags);
         }
         let other = winner.map_or_else(Body::absent, |winner| winner.body.clone());
-        if self.title.is_some() && self.tags.is_some() && self.synopsis.is_some() {
+        let resolution = compute_resolution(
+            state,
+            edit.clone(),
+            other.clone(),
+            versions,
+            is_local || self.is_complete(),
+        )
+        .await;
+        if self.is_complete() {
             // A whole text needs no merge, but a form sends the merged one unless the user changes it.
             let body = self.apply_to(edit.body.clone());
-            let resolution = (compute_resolution(state, edit.clone(), other, true)
-                .await
-                .ok())
-            .filter(|resolution| resolution.merge.body.has_equal_text(&body));
-            return Ok((
-                body,
-                resolution.map_or_else(Vec::new, |resolution| resolution.ancestor_ids),
-            ));
+            let conflicts = match resolution {
+                Ok(resolution) => list_resolved_conflicts(resolution, edit, &body),
+                Err(_) => vec![ResolvedConflict {
+                    id: edit.id(),
+                    successors: Vec::new(),
+                }],
+            };
+            return Ok((body, conflicts));
         }
-        let Resolution {
-            merge,
-            mut ancestor_ids,
-            mut ambiguous_fields,
-        } = compute_resolution(state, edit.clone(), other.clone(), is_local).await?;
+        let resolution = resolution?;
+        let (merge, mut ambiguous_fields) =
+            (&resolution.merge, resolution.ambiguous_fields.clone());
         ambiguous_fields.retain(|field| !self.has_field(*field));
         if !ambiguous_fields.is_empty() {
             let names = Vec::from_iter(ambiguous_fields.iter().map(Field::to_string));
@@ -168,8 +192,8 @@ impl TextFields {
                 ..other
             })
         };
-        ancestor_ids.retain(|_| body == merge.body);
-        Ok((body, ancestor_ids))
+        let conflicts = list_resolved_conflicts(resolution, edit, &body);
+        Ok((body, conflicts))
     }
 }
 
@@ -194,24 +218,44 @@ async fn run_merge([base, own, other]: [Body; 3]) -> ApiResult<Merge> {
     task.await.map_err(Problem::internal)
 }
 
-async fn compute_resolution(
+/// Lists the conflicts that publishing `body` ends. Only the merged text is known to end earlier ones.
+fn list_resolved_conflicts(
+    mut resolution: Resolution,
+    edit: &VerifiedEdit,
+    body: &Body,
+) -> Vec<ResolvedConflict> {
+    if !resolution.merge.body.has_equal_text(body) {
+        resolution.ancestor_ids.clear();
+    }
+    resolution.list_resolved_conflicts(edit.id())
+}
+
+/// Fetches the highest versions of the video of `edit`. This peer can lack the successors that lost with it.
+async fn fetch_versions(
     state: &ApiState,
-    edit: VerifiedEdit,
-    other: Body,
+    edit: &VerifiedEdit,
     is_local: bool,
-) -> ApiResult<Resolution> {
-    let base = fetch_base(state, &edit, is_local).await?;
+) -> ApiResult<Vec<VerifiedEdit>> {
     let query = HistoryQuery {
         key: edit.key(),
         before: None,
         limit: MAX_COMPARED_VERSION_COUNT,
     };
-    // This peer can lack the successors of the edit, which lost with it.
     let scope = match is_local {
         true => HistoryScope::Local,
         false => HistoryScope::All(Vec::new()),
     };
-    let versions = fetch_page(state, query, scope).await?.versions;
+    Ok(fetch_page(state, query, scope).await?.versions)
+}
+
+async fn compute_resolution(
+    state: &ApiState,
+    edit: VerifiedEdit,
+    other: Body,
+    versions: Vec<VerifiedEdit>,
+    is_local: bool,
+) -> ApiResult<Resolution> {
+    let base = fetch_base(state, &edit, is_local).await?;
     let outcomes = state.call(|peer| peer.get_outcome_reader()).await?;
     state
         .read_blocking(move |_| outcomes.compute_resolution(&edit, &base, &other, &versions))
@@ -236,16 +280,25 @@ pub(super) async fn publish_body(
     query: SaveQuery,
     readable: Readable,
 ) -> EditReply {
+    let request = make_edit_request(state, video, body, options).await?;
+    save_edit(state, request, query, readable).await
+}
+
+async fn make_edit_request(
+    state: &ApiState,
+    video: VideoId,
+    body: Body,
+    options: EditOptions,
+) -> ApiResult<EditRequest> {
     let is_moderator = is_moderator(state).await?;
     let is_protected = (state.get_winner(video).await?).is_some_and(|winner| winner.is_protected());
-    let request = EditRequest {
+    Ok(EditRequest {
         summary: options.summary.unwrap_or_else(|| body.summary.clone()),
         parent: options.parent,
         expects_absence: options.expect_absent,
         protect: options.protect.or(is_moderator.then_some(is_protected)),
         ..EditRequest::new(video, Change::from(body))
-    };
-    save_edit(state, request, query, readable).await
+    })
 }
 
 async fn merge_descriptions(
@@ -264,8 +317,9 @@ async fn merge_descriptions(
     let edit = (fetch_edit(&state, id, true).await?)
         .ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))?;
     let [.., other] = bodies;
+    let versions = fetch_versions(&state, &edit, false).await?;
     Ok(Json(
-        compute_resolution(&state, edit, other, false)
+        compute_resolution(&state, edit, other, versions, false)
             .await?
             .merge
             .into(),
@@ -333,23 +387,22 @@ async fn resolve_conflict(
         let detail = format!("edit {id} is not a conflict of this peer's user");
         return Err(CommandError::Conflict(detail).into());
     }
+    let versions = fields
+        .fetch_versions(&state, &edit, readable.is_local)
+        .await?;
     let winner = state.get_winner(edit.video()).await?;
-    let (body, ancestor_ids) =
-        (fields.resolve_edit(&state, &edit, winner.as_ref(), readable.is_local)).await?;
+    let (body, resolved_conflicts) =
+        (fields.resolve_edit(&state, &edit, winner.as_ref(), versions, readable.is_local)).await?;
     if options.protect.is_none() {
         options.protect = fetch_own_protection(&state, &edit, readable.is_local).await?;
     }
     options.expect_absent |= winner.is_none();
     options.parent = options.parent.or(winner.map(|winner| winner.version_id()));
-    let reply = publish_body(&state, edit.video(), body, options, query, readable).await?;
-    // An examination may have ended the conflict already, since the winner now has the change.
-    state
-        .call(move |peer| {
-            for id in ancestor_ids.into_iter().chain([id]) {
-                let _ = peer.dismiss_conflict(&id);
-            }
-        })
-        .await?;
+    let request = EditRequest {
+        resolved_conflicts,
+        ..make_edit_request(&state, edit.video(), body, options).await?
+    };
+    let reply = save_edit(&state, request, query, readable).await?;
     state.wait_until_durable().await?;
     Ok(reply)
 }

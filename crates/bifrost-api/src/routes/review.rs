@@ -122,6 +122,7 @@ async fn accept_edit(
         ..MergeInput::default()
     };
     if let Some(fields) = body.resolution {
+        let versions = fields.fetch_versions(&state, &edit, is_local).await?;
         let winner = state.get_winner(edit.video()).await?;
         if let Some(winner) = &winner
             && body.expect_absent
@@ -130,7 +131,7 @@ async fn accept_edit(
             return Err(SubmitError::AlreadyDescribed(winner.version_id()).into());
         }
         input.resolution = Some(
-            (fields.resolve_edit(&state, &edit, winner.as_ref(), is_local))
+            (fields.resolve_edit(&state, &edit, winner.as_ref(), versions, is_local))
                 .await?
                 .0,
         );

@@ -349,7 +349,7 @@ impl Examiner<'_> {
             && own
                 .stored_entry
                 .as_ref()
-                .is_some_and(|entry| entry.state == State::Waiting)
+                .is_some_and(|entry| matches!(entry.state, State::Waiting | State::Revoked))
             && !self.fetched.is_exhausted
         {
             return Err(ExaminationError::MissingBase(id));
@@ -845,7 +845,9 @@ impl Examiner<'_> {
     /// Returns the state of `own` while its video has no valid winner. If the edit that accepted it is
     /// revoked, no further review publishes it.
     fn resolve_absent_state(&self, own: &OwnEdit) -> Result<State, ExaminationError> {
-        let Some(id) = own.get_accepting_id() else {
+        // A moderator can also have accepted the last attempt itself.
+        let attempt_id = own.decision.as_ref().map(|_| own.get_last_attempt().id());
+        let Some(id) = own.get_accepting_id().or(attempt_id) else {
             return Ok(State::Waiting);
         };
         let accepting_edit = (self.reader.get_edit(&id).ok().flatten())

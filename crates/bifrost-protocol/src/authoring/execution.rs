@@ -108,6 +108,9 @@ impl Authoring {
                 self.schedule.enqueue_video(entry.key);
             }
         }
+        for entry in &page.reopened_entries {
+            self.reopen_conflict(context, entry);
+        }
         for id in page.proposal_ids {
             self.report_status_change(context, id);
         }

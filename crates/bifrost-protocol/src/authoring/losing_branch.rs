@@ -3,8 +3,6 @@
 //! The author's words prevail only over the concurrent edits that the conflict is about. They neither
 //! override a successor, nor take unrelated text for a lost addition that the edit removed again.
 
-use std::collections::BTreeSet;
-
 use bifrost_record::{
     Body, EditId, Field, VerifiedEdit, is_addition_removed, is_change_included, merge_bodies,
     remove_undone_changes,
@@ -24,19 +22,20 @@ pub(super) struct LosingBranch {
     fork: Option<Body>,
     base: Body,
     change: RemainingChange,
-    /// The text before and after each successor by another author, in ascending rank.
-    foreign_changes: Vec<[Body; 2]>,
+    edit: VerifiedEdit,
+    /// The successors that undid a part of the change.
+    undoing_ids: Vec<EditId>,
+    /// Each successor with the text of its parent, in ascending rank.
+    successors: Vec<(VerifiedEdit, Body)>,
 }
 
 impl OutcomeReader {
-    /// Reads the branch of `own` from the store and from `versions`. The successors `known_ids` are
-    /// ancestors of the resolved edit, so its author has seen them.
+    /// Reads the branch of `own` from the store and from `versions`.
     pub(super) fn read_losing_branch(
         &self,
         own: &OwnEdit,
         base: &Body,
         own_edits: &[OwnEdit],
-        known_ids: &BTreeSet<EditId>,
         versions: &[VerifiedEdit],
     ) -> Result<LosingBranch, StoreError> {
         let reader = &*self.reader;
@@ -48,13 +47,11 @@ impl OutcomeReader {
         let lost_nodes = ancestry.list_branch_changes((&own.edit).into(), fork_rank);
         let lost_ids =
             Vec::from_iter((lost_nodes.iter()).map(|node| node.original.unwrap_or(node.rank.id)));
-        let (change, _) = Rebase::new(reader, &self.roles, &winner)
+        let (change, undoing_ids) = Rebase::new(reader, &self.roles, &winner)
             .with_fetched_versions(versions)
             .compute_remaining_change(own, base, None, own_edits, &lost_ids);
-        let foreign_changes = (change.successors.iter())
-            .filter(|edit| edit.author() != own.edit.author() && !known_ids.contains(&edit.id()))
-            .filter_map(|edit| Some([ancestry.read_body(&edit.parent()?)?, edit.body.clone()]))
-            .filter(|bodies| !bodies.iter().any(|body| body.deleted))
+        let successors = (change.successors.iter())
+            .filter_map(|edit| Some((edit.clone(), ancestry.read_body(&edit.parent()?)?)))
             .collect();
         let fork = match fork_rank {
             _ if own.edit.parent().is_none() => Some(base.clone()),
@@ -65,7 +62,9 @@ impl OutcomeReader {
             fork,
             base: base.clone(),
             change,
-            foreign_changes,
+            edit: own.edit.clone(),
+            undoing_ids,
+            successors,
         })
     }
 }
@@ -90,6 +89,21 @@ impl LosingBranch {
             }
         }
         resolution.apply_change(&base, &own);
+        for (successor, _) in &self.successors {
+            if self.undoing_ids.contains(&successor.id()) {
+                self.record_undoing_successor(successor, resolution);
+            }
+        }
+    }
+
+    fn record_undoing_successor(&self, successor: &VerifiedEdit, resolution: &mut Resolution) {
+        let successors = resolution
+            .undoing_successors
+            .entry(self.edit.id())
+            .or_default();
+        if successor.author() != self.edit.author() && !successors.contains(successor) {
+            successors.push(successor.clone());
+        }
     }
 
     /// Returns `field` of the base, without the lost changes that `own` undid and `current` lacks.
@@ -110,7 +124,7 @@ impl LosingBranch {
             .then_some(base)
     }
 
-    /// Repeats the changes of other authors' successors that `current` has and `resolution` lacks, and
+    /// Repeats the changes of successors that `current` has and `resolution` lacks, and
     /// marks the fields in which `resolution` still overrides one of them.
     pub fn keep_successors(&self, current: &Body, resolution: &mut Resolution) {
         if resolution.merge.body.deleted {
@@ -126,33 +140,47 @@ impl LosingBranch {
             ]
             .map(extract);
             let mut changes = Vec::from_iter(
-                (self.foreign_changes.iter()).map(|bodies| bodies.each_ref().map(extract)),
+                (self.successors.iter())
+                    .filter(|(edit, parent)| !edit.body.deleted && !parent.deleted)
+                    .map(|(edit, parent)| (edit, extract(parent), extract(&edit.body))),
             );
-            changes.retain(|[before, after]| before != after);
+            changes.retain(|(_, before, after)| before != after);
             if changes.is_empty() || result == current {
                 continue;
             }
             let tips = self.change.tips.iter().filter(|tip| !tip.deleted);
             let tips = Vec::from_iter(tips.map(extract));
             let mut is_ambiguous = false;
-            for [before, after] in &changes {
+            for (successor, before, after) in &changes {
                 let is_included = |body: &Body| is_change_included(before, after, body);
                 if is_included(&current) && !is_included(&result) && tips.iter().any(is_included) {
                     let merge = merge_bodies(before, after, &result);
-                    match merge.conflicts.is_empty() {
-                        true => result = merge.body,
-                        false => is_ambiguous = true,
+                    if !merge.conflicts.is_empty() {
+                        is_ambiguous = true;
+                        continue;
                     }
+                    if is_change_included(&base, &own, before)
+                        && !is_change_included(&base, &own, after)
+                    {
+                        self.record_undoing_successor(successor, resolution);
+                    }
+                    result = merge.body;
                 }
             }
+            // An unmerged correction of the same author is a conflict that this user can resolve next.
+            let has_foreign_change =
+                (changes.iter()).any(|(edit, ..)| edit.author() != self.edit.author());
             let is_overridden = |tip: &Body| {
-                !is_change_included(&base, &own, tip) && !is_change_included(&own, tip, &result)
+                has_foreign_change
+                    && !is_change_included(&base, &own, tip)
+                    && !is_change_included(&own, tip, &result)
+                    || (changes.iter()).any(|(_, before, after)| {
+                        [after, tip]
+                            .into_iter()
+                            .all(|body| is_addition_removed(before, body, &current, &result))
+                    })
             };
-            if is_ambiguous
-                || tips.iter().any(is_overridden)
-                || (changes.iter())
-                    .any(|[before, after]| is_addition_removed(before, after, &current, &result))
-            {
+            if is_ambiguous || tips.iter().any(is_overridden) {
                 resolution.add_ambiguous_field(field);
             }
             copy_field(field, &result, &mut resolution.merge.body);

@@ -7,9 +7,9 @@ use bifrost_record::{
     remove_undone_changes,
 };
 
-use super::OutcomeReader;
 use super::own_edit::OwnEdit;
 use super::table::{Entry, State};
+use super::{OutcomeReader, ResolvedConflict};
 use crate::store::StoreError;
 
 /// The result of [`OutcomeReader::compute_resolution`].
@@ -21,9 +21,25 @@ pub struct Resolution {
     /// The fields in which `merge` may remove or restore text beyond the conflict. Only the user can
     /// decide their value.
     pub ambiguous_fields: Vec<Field>,
+    /// For each applied edit, the successors of other authors for which `merge` leaves out a part.
+    pub(super) undoing_successors: BTreeMap<EditId, Vec<VerifiedEdit>>,
 }
 
 impl Resolution {
+    /// Lists the conflicts that publishing this resolution of the edit `id` ends.
+    pub fn list_resolved_conflicts(&self, id: EditId) -> Vec<ResolvedConflict> {
+        (self.ancestor_ids.iter().copied().chain([id]))
+            .map(|id| ResolvedConflict {
+                id,
+                successors: self
+                    .undoing_successors
+                    .get(&id)
+                    .cloned()
+                    .unwrap_or_default(),
+            })
+            .collect()
+    }
+
     pub(super) fn apply_change(&mut self, base: &Body, own: &Body) {
         let merge = merge_bodies(base, own, &self.merge.body);
         self.merge.body = merge.body;
@@ -70,6 +86,7 @@ impl OutcomeReader {
             },
             ancestor_ids: Vec::new(),
             ambiguous_fields: Vec::new(),
+            undoing_successors: BTreeMap::new(),
         };
         let lineage_ids = self.list_lineage(edit, &entries);
         let corrected_bodies = self.list_corrected_conflicts(edit, base, &entries, &lineage_ids)?;
@@ -81,9 +98,8 @@ impl OutcomeReader {
                 own_edits.extend(OwnEdit::load_entry(reader, roles, entry)?);
             }
         }
-        let read_branch = |own: &OwnEdit, base: &Body| {
-            self.read_losing_branch(own, base, &own_edits, &lineage_ids, versions)
-        };
+        let read_branch =
+            |own: &OwnEdit, base: &Body| self.read_losing_branch(own, base, &own_edits, versions);
         let mut branches = Vec::new();
         for own in own_edits.iter().filter(|own| own.edit.rank() < edit.rank()) {
             if let Some((body, own_base)) = corrected_bodies.get(&own.edit.id()).zip(own.get_base())

@@ -8,6 +8,7 @@ use bifrost_record::{EditId, PeerId, RoleTable, Validity, VideoKey};
 use super::ancestry::FetchedHistory;
 use super::imported_edits::list_imported_edits;
 use super::own_edit::{OwnEdit, check_own_headers};
+use super::resolved_conflicts::is_resolution_outdated;
 use super::table::{EditFilter, Entry, list_index, read_examined_rank};
 use crate::Instant;
 use crate::store::{Principal, StoreError, StoreReader, Write};
@@ -73,6 +74,8 @@ pub(super) struct ScanPage {
     pub proposal_ids: Vec<EditId>,
     /// The revoked imports below a winner that has stayed, so that no examination has read them.
     pub revoked_imports: Vec<Entry>,
+    /// The closed conflicts for which [`is_resolution_outdated`] holds.
+    pub reopened_entries: Vec<Entry>,
     pub next_scan: Option<Scan>,
 }
 
@@ -139,6 +142,9 @@ impl Scan {
                             .push((item.id, writes.unwrap_or_default()));
                         let is_proposal = own.edit.is_protected() && !own.edit.is_fix();
                         page.proposal_ids.extend(is_proposal.then_some(item.id));
+                        if is_resolution_outdated(reader, roles, &own) {
+                            page.reopened_entries.push(own.entry.clone());
+                        }
                         let is_examined = !own.entry.state.is_settled() || own.is_merge_outdated;
                         page.keys.extend(is_examined.then_some(item.key));
                     }

@@ -4,10 +4,10 @@ use bifrost_record::{
     Body, Edit, EditId, EditKind, Field, Role, VerifiedEdit, VideoId, VideoKey, is_import_summary,
 };
 
-use super::Authoring;
 use super::own_edit::OwnEdit;
 use super::reverts::extract_field;
 use super::table::{Entry, State};
+use super::{Authoring, ResolvedConflict};
 use crate::errors::SubmitError;
 use crate::events::PeerEvent;
 use crate::{Acceptance, Context};
@@ -27,6 +27,8 @@ pub struct EditRequest {
     pub protect: Option<bool>,
     /// Permits an edit of the local copy while the peer is `syncing`.
     pub allow_while_syncing: bool,
+    /// The own conflicts that this edit ends.
+    pub resolved_conflicts: Vec<ResolvedConflict>,
 }
 
 /// What an [`EditRequest`] does to a description.
@@ -58,6 +60,7 @@ impl EditRequest {
             expects_absence: false,
             protect: None,
             allow_while_syncing: false,
+            resolved_conflicts: Vec::new(),
         }
     }
 }

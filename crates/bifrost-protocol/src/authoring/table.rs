@@ -8,6 +8,7 @@
 //! | `3`, [`EditFilter`], inverted timestamp, edit id | the video key |
 //! | `4`, video key, edit id | a [`MergeRecord`] |
 //! | `5`, edit id | a fetched parent of an own edit |
+//! | `6`, edit id | the successors for which its resolution left out a part |
 
 use bifrost_record::{Edit, EditId, Field, Rank, RecordId, VerifiedEdit, VideoKey, decode, encode};
 use serde::de::DeserializeOwned;
@@ -22,6 +23,7 @@ const ENTRY_PREFIX: u8 = 2;
 const INDEX_PREFIX: u8 = 3;
 const MERGE_RECORD_PREFIX: u8 = 4;
 const PARENT_PREFIX: u8 = 5;
+const SUCCESSORS_PREFIX: u8 = 6;
 
 /// Selects own edits. The numbers are part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -81,7 +83,7 @@ pub(super) struct MergeRecord {
     pub undoing_ids: Vec<EditId>,
     /// The number of initial [`Entry::reapplications`] that lack a part for a revoked successor.
     pub incomplete_count: usize,
-    /// Whether a disk loss took its successors, and any dismissal.
+    /// Whether a disk loss took its successors and any dismissal, or its resolution is outdated.
     pub is_recalled: bool,
 }
 
@@ -291,6 +293,29 @@ pub(super) fn read_fetched_parent(
 /// As a stored version, `parent` would count as having arrived now in the period of a rollback.
 pub(super) fn make_fetched_parent_write(parent: &VerifiedEdit) -> Write {
     make_write(make_parent_key(&parent.id()), Some(encode(&**parent)))
+}
+
+pub(super) fn read_successors(reader: &dyn StoreReader, edit: &VerifiedEdit) -> Vec<VerifiedEdit> {
+    let successors = read_value::<Vec<Edit>>(reader, &make_successors_key(&edit.id()));
+    (successors.into_iter().flatten().flatten())
+        .filter_map(|successor| {
+            successor
+                .restore_from_storage(edit.get_headers().community)
+                .ok()
+        })
+        .collect()
+}
+
+pub(super) fn make_successors_write(id: &EditId, successors: &[VerifiedEdit]) -> Write {
+    let edits = Vec::from_iter(successors.iter().map(|edit| Edit::clone(edit)));
+    make_write(
+        make_successors_key(id),
+        (!edits.is_empty()).then(|| encode(&edits)),
+    )
+}
+
+fn make_successors_key(id: &EditId) -> Vec<u8> {
+    [&[SUCCESSORS_PREFIX], &id.0[..]].concat()
 }
 
 fn make_parent_key(id: &EditId) -> Vec<u8> {

@@ -22,9 +22,16 @@ impl Peer {
     /// Signs an edit on top of the current winner, pushes it or seeks its endorsement, and asks
     /// custodians to keep it. None of that waits for the disk. [`crate::Event::EditStatusChanged`]
     /// follows once the edit is on this peer's disk, and for each later change.
-    pub fn submit_edit(&mut self, request: EditRequest) -> Result<VerifiedEdit, SubmitError> {
+    pub fn submit_edit(&mut self, mut request: EditRequest) -> Result<VerifiedEdit, SubmitError> {
+        let conflicts = std::mem::take(&mut request.resolved_conflicts);
         let result = self.authoring.submit_edit(&mut self.context, request);
-        self.finish_command(result)
+        let edit = self.finish_command(result)?;
+        for conflict in conflicts {
+            self.authoring
+                .close_resolved_conflict(&mut self.context, conflict);
+            self.route_events();
+        }
+        Ok(edit)
     }
 
     /// Verifies an edit that a user supplies, and treats it like one from a neighbor: if it is

@@ -334,3 +334,39 @@ async fn resolution_of_words_that_a_successor_replaced_needs_the_field() -> Resu
     publish_edit(cluster, LAPTOP, &format!("{command} --title Mine")).await?;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolution_builds_on_an_edit_that_arrives_during_its_history_fetch() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    publish_edit(cluster, 1, "edit VIDEO --title Old").await?;
+    (cluster.get_emulator()).set_partition(&[vec![LAPTOP], vec![0, 1, 2, 3]], false);
+    let edit = run_command(cluster, LAPTOP, "edit VIDEO --title Mine --timeout 0")?;
+    for option in ["--title Theirs", "--add-tag a"] {
+        run_command(cluster, 1, &format!("edit VIDEO {option}"))?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_for_output(cluster, LAPTOP, "edits", |page| {
+        page["edits"][0]["outcome"] == "conflict"
+    })
+    .await?;
+    // The fetch then waits 2 s for the archive.
+    cluster.stop_peer(OWNER, StopMode::Term).await?;
+    let command = format!("resolve {}", edit["edit_id"].as_str().unwrap());
+    let started_at = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        let resolution = scope.spawn(|| run_command(cluster, LAPTOP, &command));
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        run_command(cluster, LAPTOP, "edit VIDEO --add-tag b")?;
+        // Under load, the tag can arrive after the fetch, where a refusal is correct.
+        let is_late = started_at.elapsed().as_secs() >= 2;
+        match resolution.join().unwrap() {
+            Err(_) if is_late => run_command(cluster, LAPTOP, &command),
+            result => result,
+        }
+    })?;
+    wait_for_output(cluster, 2, "show VIDEO", |winner| {
+        winner["title"] == "Mine" && winner["tags"] == json!(["a", "b"])
+    })
+    .await
+    .map(drop)
+}

@@ -295,3 +295,15 @@ fn dismissal_outlasts_a_disk_loss() {
     replace_authors_disk(&mut simulation);
     assert_eq!(list_own_ids(&simulation, AUTHOR, EditFilter::Conflict), []);
 }
+
+#[test]
+fn recalled_revoked_edit_has_an_outcome_after_the_undo() {
+    let mut simulation = start_with_disk_markers(8);
+    add_tag(&mut simulation, 3, "first");
+    let edit = set_title(&mut simulation, AUTHOR, "Corrected");
+    add_tag(&mut simulation, 3, "second");
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    replace_authors_disk(&mut simulation);
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+}

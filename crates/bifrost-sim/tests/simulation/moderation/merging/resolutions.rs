@@ -156,3 +156,95 @@ fn resolution_beyond_a_size_limit_is_ambiguous() {
     let [own, other] = [format!("{own} Old film"), format!("Old film {other}")];
     assert_eq!(resolve_title(["Old film", &own, &other], &[]), None);
 }
+
+/// Makes the edits of `titles` in a row, each by its peer, and lets them lose to the title `other`.
+fn create_losing_titles<const N: usize>(
+    base: &str,
+    titles: [(usize, &str); N],
+    other: &str,
+) -> (Simulation, [VerifiedEdit; N]) {
+    let mut simulation = start_with_title(base);
+    let edits = titles.map(|(index, title)| {
+        change_body(&mut simulation, index, |body| {
+            body.title = title.to_owned();
+            body.synopsis += " Left.";
+        })
+    });
+    set_title(&mut simulation, 6, other);
+    extend_branch(&mut simulation, 6, N + 1);
+    heal_partition(&mut simulation);
+    (simulation, edits)
+}
+
+#[test]
+fn resolution_never_reverts_a_correction_on_which_its_edit_built() {
+    let titles = [
+        (
+            AUTHOR,
+            "Trains leave. It was filmed in Sweden during winter.",
+        ),
+        (3, "Trains leave. It was filmed in Norway during winter."),
+        (
+            AUTHOR,
+            "Trains leave. It was filmed in Norway during summer.",
+        ),
+    ];
+    for other in ["Trains leave.", titles[1].1] {
+        let (mut simulation, edits) = create_losing_titles("Trains leave.", titles, other);
+        let resolution = resolve_conflict(&mut simulation, &edits[2]);
+        let title = resolution.merge.body.title;
+        assert!(
+            title == titles[2].1 || resolution.ambiguous_fields.contains(&Field::Title),
+            "{title}"
+        );
+    }
+}
+
+#[test]
+fn resolution_keeps_an_own_edit_after_another_authors_successor() {
+    let titles = [
+        (AUTHOR, "Trains leave. Snow falls."),
+        (3, "Trains leave. It was filmed in Norway. Snow falls."),
+        (
+            AUTHOR,
+            "Trains leave. It was filmed in northern Norway. Snow falls.",
+        ),
+    ];
+    let (mut simulation, edits) = create_losing_titles(
+        "Trains leave. The cook did it. Snow falls.",
+        titles,
+        titles[2].1,
+    );
+    let resolution = resolve_conflict(&mut simulation, &edits[0]);
+    assert_eq!(resolution.merge.body.title, titles[2].1);
+}
+
+#[test]
+fn resolved_conflict_is_listed_again_if_the_successor_that_limited_it_is_revoked() {
+    let mut simulation = start_partition(9);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = "Left".into();
+        body.tags.push("noir".into());
+    });
+    simulation.stop(AUTHOR);
+    change_body(&mut simulation, 3, |body| body.tags.truncate(2));
+    set_title(&mut simulation, 6, "Right");
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    let request = EditRequest {
+        resolved_conflicts: resolution.list_resolved_conflicts(edit.id()),
+        ..EditRequest::new(make_video(0), resolution.merge.body.into())
+    };
+    (simulation.call(AUTHOR, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(60));
+    assert_eq!(get_body(&simulation, 0).tags.len(), 2);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+    roll_back_peer(&mut simulation, 3);
+    assert_eq!(
+        resolve_conflict(&mut simulation, &edit).merge.body.tags,
+        edit.body.tags
+    );
+}

@@ -142,3 +142,22 @@ fn rollback_of_a_moderator_ends_its_rejection_of_a_blocked_edit() {
     roll_back_peer(&mut simulation, 1);
     simulation.wait_until_shown(seconds(60), &edit);
 }
+
+#[test]
+fn accepted_reapplication_of_a_removed_description_is_a_conflict_until_the_undo() {
+    let (vandal, guest) = (1, 4);
+    let mut simulation = start_community(SimulationConfig::with_roles(9, 1, 3, 1));
+    submit_edit(&mut simulation, vandal, 0, "Spam");
+    block_allowance(&mut simulation);
+    simulation.partition(&[vec![guest], vec![0, 1, 2, 3]]);
+    let edit = add_tag(&mut simulation, guest, "noir");
+    extend_branch(&mut simulation, vandal, 2);
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    let id = roll_back_peer(&mut simulation, vandal);
+    assert_eq!(simulation.get_shown(guest, make_video(0)), None);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
