@@ -52,7 +52,7 @@ pub(super) struct Examination {
     pub updates: Vec<(Entry, Option<State>)>,
     /// The new value of the video's record.
     pub examined_rank: Option<Rank>,
-    /// The own edits that became, or ceased to be, the winner, and the superseded ones without an entry.
+    /// The own edits that became, or ceased to be, the winner, and the superseded or restored ones without an entry.
     pub visibility_changes: Vec<EditId>,
     /// The winner that was examined before.
     pub previous_id: Option<EditId>,
@@ -169,7 +169,10 @@ impl Examiner<'_> {
                 let stored_state = own.stored_entry.as_ref().map(|entry| entry.state.clone());
                 examination.updates.push((entry, stored_state));
             } else if own.stored_entry.is_none()
-                && winner.as_ref().map(VerifiedEdit::id) != Some(entry.rank.id)
+                && winner.as_ref().is_none_or(|winner| {
+                    winner.id() != entry.rank.id
+                        || winner.generation() != winner.signed_generation()
+                })
             {
                 examination.visibility_changes.push(entry.rank.id);
             }

@@ -170,8 +170,10 @@ impl LosingBranch {
             // An unmerged correction of the same author is a conflict that this user can resolve next.
             let has_foreign_change =
                 (changes.iter()).any(|(edit, ..)| edit.author() != self.edit.author());
+            // Without its undone parts, a rewritten sentence can be a text that nobody wrote.
+            let is_partly_undone = own != extract(&self.edit.body);
             let is_overridden = |tip: &Body| {
-                has_foreign_change
+                (has_foreign_change || is_partly_undone)
                     && !is_change_included(&base, &own, tip)
                     && !is_change_included(&own, tip, &result)
                     || (changes.iter()).any(|(_, before, after)| {

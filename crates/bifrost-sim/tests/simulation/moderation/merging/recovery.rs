@@ -131,3 +131,19 @@ fn revocation_of_a_superseded_import_is_listed_and_reported() {
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
     assert!(has_status_event(&simulation, &edit.id()));
 }
+
+#[test]
+fn restoration_of_an_imported_edit_is_reported() {
+    let mut simulation = start_with_guest(6);
+    import_title(&mut simulation, "Imported");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    set_title(&mut simulation, 1, "Spam");
+    simulation.take_observations();
+    roll_back_peer(&mut simulation, 1);
+    assert!(has_status_event(&simulation, &edit.id()));
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    simulation.take_observations();
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+    assert!(has_status_event(&simulation, &edit.id()));
+}

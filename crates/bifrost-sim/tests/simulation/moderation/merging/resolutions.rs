@@ -248,3 +248,23 @@ fn resolved_conflict_is_listed_again_if_the_successor_that_limited_it_is_revoked
         edit.body.tags
     );
 }
+
+#[test]
+fn resolution_of_a_reverted_rewrite_is_no_mix_of_both_sentences() {
+    let [base, corrected, rewritten, other] = [
+        "Tom steals the boat at night. ",
+        "Anna steals the boat at night. ",
+        "Nobody survives this long cold winter. ",
+        "",
+    ]
+    .map(|sentence| format!("A ferry crosses the fjord. {sentence}The music is by a friend."));
+    let titles = [(3, &*corrected), (AUTHOR, &rewritten), (AUTHOR, &base)];
+    let (mut simulation, edits) = create_losing_titles(&base, titles, &other);
+    let resolution = resolve_conflict(&mut simulation, &edits[1]);
+    let title = resolution.merge.body.title;
+    assert!(
+        [base, rewritten, other].contains(&title)
+            || resolution.ambiguous_fields.contains(&Field::Title),
+        "{title}"
+    );
+}
