@@ -7,7 +7,8 @@
 **Cause.** Empty cells beyond the header were always taken for trailing delimiters.
 
 **Fix.** Such a row fails if it is wider than the first row, or if a space follows only some of its delimiters. At first, a first row such as
-`ID,1,000 Years,drama,` still passed, since it equals one of a file whose rows all end in a delimiter. It now fails if the next row does not end in
-one, or if it has a comma between groups of digits.
+`ID,1,000 Years,drama,` still passed, since it equals one of a file whose rows all end in a delimiter. It now fails if the next row has only the header's
+width, or if it has a comma between groups of digits and the next row is not equally wide. Without that last condition, a tester's file with `7.4,128,` in every
+row failed whole.
 
 **Test.** `unquoted_comma_before_an_empty_last_cell_fails_the_row`.

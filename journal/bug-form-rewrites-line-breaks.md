@@ -6,6 +6,7 @@
 
 **Cause.** A text area reads back only line feeds.
 
-**Fix.** Each line gets its earlier line break again, and a new line that of the first.
+**Fix.** Each line gets its earlier line break again, and a new line that of the first. The first version's regular expressions were quadratic
+in the last line, which a tester measured at 375 ms for each keystroke.
 
 **Test.** `form_keeps_the_line_breaks_of_a_changed_synopsis`.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 
 use bifrost_protocol::custody::ImportRow;
-use bifrost_record::{EditId, VerifiedEdit};
+use bifrost_record::VerifiedEdit;
 use csv::{ByteRecord, QuoteStyle, ReaderBuilder, Terminator, WriterBuilder};
 
 use super::csv_cell::{decode_text, encode_text};
@@ -84,33 +84,37 @@ pub(super) fn read_rows(
     mut visit: impl FnMut(u64, ParsedRow) -> bool,
 ) -> Result<(), FileError> {
     // A first row with extra empty cells is deferred: the next one shows whether all rows have them.
-    let mut deferred_row: Option<(u64, ParsedRow)> = None;
+    let mut deferred_row: Option<(u64, ParsedRow, Option<String>)> = None;
     let result = read_records(file_reader, input, |line, row, width| {
-        if let Some((line, mut row)) = deferred_row.take() {
-            if let RowWidth::NarrowerThanFirst(message) = &width {
-                row = Err(message.clone());
-            }
-            if !visit(line, row) {
+        if let Some((line, row, number_error)) = deferred_row.take() {
+            let error = match &width {
+                RowWidth::NarrowerThanFirst(message) => Some(message.clone()),
+                RowWidth::EqualToFirst => None,
+                _ => number_error,
+            };
+            if !visit(line, error.map_or(row, Err)) {
                 return false;
             }
         }
-        if matches!(width, RowWidth::FirstWithExtraCells) {
-            deferred_row = Some((line, row));
+        if let RowWidth::FirstWithExtraCells(number_error) = width {
+            deferred_row = Some((line, row, number_error));
             return true;
         }
         visit(line, row)
     });
-    if let Some((line, row)) = deferred_row {
-        visit(line, row);
+    if let Some((line, row, number_error)) = deferred_row {
+        visit(line, number_error.map_or(row, Err));
     }
     result
 }
 
 /// What the width of a row says about the first row.
 enum RowWidth {
-    FirstWithExtraCells,
-    /// The row does not end in a delimiter, so the first row has a split cell. This is its error.
+    /// Has the row's error if it seems to have a number such as `1,000`. An equally wide row refutes that.
+    FirstWithExtraCells(Option<String>),
+    /// The row has only the header's width, so the first one may have a split cell. This is that row's error.
     NarrowerThanFirst(String),
+    EqualToFirst,
     Other,
 }
 
@@ -193,20 +197,22 @@ fn read_records(
             (record.iter().next_back()).is_none_or(|cell| cell.trim_ascii().is_empty());
         let width = match first_row_width {
             None if header.first_row_width > Some(header.names.len()) => {
-                RowWidth::FirstWithExtraCells
+                RowWidth::FirstWithExtraCells(
+                    header
+                        .has_split_number(&record)
+                        .then(|| header.describe_split_cell()),
+                )
             }
-            Some(_)
-                if is_second_row
-                    && row.is_ok()
-                    && record.len() == header.names.len()
-                    && !is_last_cell_empty =>
-            {
-                header.first_row_width = Some(record.len());
+            Some(_) if is_second_row && row.is_ok() && record.len() == header.names.len() => {
+                if !is_last_cell_empty {
+                    header.first_row_width = Some(record.len());
+                }
                 RowWidth::NarrowerThanFirst(header.describe_split_cell())
             }
+            Some(width) if width == record.len() => RowWidth::EqualToFirst,
             _ => RowWidth::Other,
         };
-        is_second_row = matches!(width, RowWidth::FirstWithExtraCells);
+        is_second_row = matches!(width, RowWidth::FirstWithExtraCells(_));
         if !visit(line, row, width) {
             return Ok(());
         }
@@ -342,28 +348,33 @@ impl Header {
     }
 
     /// Returns whether a row that is wider than the header differs from one that merely ends in a
-    /// delimiter: it is also wider than the first row, a space follows only some of its delimiters, or
-    /// as the first row it has a comma between groups of digits.
+    /// delimiter: it is also wider than the first row, or a space follows only some of its delimiters.
     fn has_split_cell(&self, cells: &[&str]) -> bool {
         let has_cell = |has_space: bool| {
             (cells.iter().skip(1))
                 .any(|cell| !cell.trim().is_empty() && cell.starts_with(' ') == has_space)
         };
-        let has_split_number = || {
-            self.delimiter == b','
-                && cells.windows(2).any(|pair| {
-                    (1..=3).contains(&pair[0].bytes().rev().take_while(u8::is_ascii_digit).count())
-                        && pair[1].bytes().take_while(u8::is_ascii_digit).count() == 3
-                        && pair.iter().all(|cell| {
-                            parse_video_id(cell).is_err() && cell.parse::<EditId>().is_err()
-                        })
-                })
-        };
         cells.len() > self.names.len()
             && (self
                 .first_row_width
-                .map_or_else(has_split_number, |width| cells.len() > width)
+                .is_some_and(|width| cells.len() > width)
                 || has_cell(true) && has_cell(false))
+    }
+
+    /// Returns whether an imported text of `record` ends in the first digits of a number such as `1,000`.
+    fn has_split_number(&self, record: &ByteRecord) -> bool {
+        let text_indexes = [
+            Some(self.indexes.title),
+            self.indexes.tags,
+            self.indexes.synopsis,
+        ];
+        self.delimiter == b','
+            && text_indexes.into_iter().flatten().any(|index| {
+                let [left, right] =
+                    [index, index + 1].map(|index| record.get(index).unwrap_or_default().iter());
+                (1..=3).contains(&left.rev().take_while(|byte| byte.is_ascii_digit()).count())
+                    && right.take_while(|byte| byte.is_ascii_digit()).count() == 3
+            })
     }
 
     fn count_named_columns(&self) -> usize {

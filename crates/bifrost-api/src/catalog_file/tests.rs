@@ -266,6 +266,8 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
         (vec!["Paris, Texas,drama,"], vec![false]),
         (vec!["Tide,sea,", "1,000 Years,drama,"], vec![true, false]),
         (vec!["1,000 Years,drama,"], vec![false]),
+        (vec!["Film,7.4,128,"; 3], vec![true; 3]),
+        (vec!["Paris,Texas,drama,", "Up,sea,"], vec![false, true]),
         (
             vec!["Paris,Texas,drama,", "Tide,sea,Night", "Rome,Italy,drama,"],
             vec![false, true, false],

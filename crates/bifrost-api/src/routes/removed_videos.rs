@@ -16,12 +16,12 @@ use crate::state::ApiState;
 /// Limit on the pages from one neighbor: 500,000 removed videos, or a catalog of 8 million.
 const MAX_PAGE_COUNT: usize = 256;
 
-/// Fails with 503 if there are neighbors to ask, and none gives its whole list.
+/// Fails with 503 unless each neighbor that is asked gives its whole list. Any one may be the only holder.
 pub(super) async fn fetch_removed_keys(state: &ApiState) -> ApiResult<BTreeSet<VideoKey>> {
     let links = state.call(|peer| peer.list_absence_sources()).await?;
     let lists = try_join_all(links.iter().map(|link| fetch_neighbor_keys(state, *link))).await?;
-    if !lists.is_empty() && lists.iter().all(|(_, is_complete)| !is_complete) {
-        let detail = "no neighbor has listed the descriptions that were rolled back; retry later, or remove edit_id from the rows to create";
+    if lists.iter().any(|(_, is_complete)| !is_complete) {
+        let detail = "a neighbor has not listed the descriptions that were rolled back; retry later, or remove edit_id from the rows to create";
         let problem = Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail);
         return Err(problem.with_retry_after(Duration::from_secs(1)));
     }

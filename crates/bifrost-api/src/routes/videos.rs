@@ -11,7 +11,7 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::custody::{SaveState, SubmitError};
 use bifrost_record::{EditId, VerifiedEdit, VideoId};
 use bifrost_store::StoredEdit;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -58,7 +58,9 @@ struct EditBody {
     tags: Option<Vec<String>>,
     synopsis: Option<String>,
     summary: Option<String>,
-    parent: Option<EditId>,
+    /// `Some(None)` for an explicit null.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    parent: Option<Option<EditId>>,
     #[serde(default)]
     expect_absent: bool,
     protect: Option<bool>,
@@ -87,18 +89,40 @@ pub(super) struct StoredDocument {
 
 pub(super) type EditReply = ApiResult<(StatusCode, Json<EditStatusDocument>)>;
 
+fn deserialize_present<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<Option<EditId>>, D::Error> {
+    Option::deserialize(input).map(Some)
+}
+
 impl EditBody {
-    /// In a `GET` reply that is sent back, `parent` is that of the version which the client has seen.
-    /// If that version is the winner, this makes it the precondition.
+    /// In a `GET` reply that is sent back, `parent` and `summary` are those of the version which the
+    /// client has seen. This makes that version the precondition, unless the client has set another.
     async fn adopt_seen_version(&mut self, state: &ApiState, video: VideoId) -> ApiResult<()> {
-        if let Some(seen_id) = (self.other_fields.get("edit_id")).filter(|_| self.parent.is_some())
-            && let Some(winner) = state.get_winner(video).await?
-            && *seen_id == json!(winner.version_id())
-            && self.parent == winner.parent()
-        {
-            self.parent = Some(winner.version_id());
+        let seen_id =
+            (self.other_fields.get("edit_id")).and_then(|id| id.as_str()?.parse::<EditId>().ok());
+        let (Some(seen_id), Some(parent)) = (seen_id, self.parent) else {
+            return Ok(());
+        };
+        let is_precondition = match state.get_winner(video).await? {
+            Some(winner) if winner.version_id() == seen_id => {
+                self.summary
+                    .take_if(|summary| *summary == winner.body.summary);
+                parent == winner.parent()
+            }
+            Some(winner) => parent != Some(winner.version_id()) && self.is_reply_for(video),
+            // An unknown edit can be from another community.
+            None => self.is_reply_for(video) && state.get_reader().get_edit(&seen_id)?.is_some(),
+        };
+        if is_precondition {
+            self.parent = Some(Some(seen_id));
         }
         Ok(())
+    }
+
+    /// Returns false for the copy of another video's description.
+    fn is_reply_for(&self, video: VideoId) -> bool {
+        (self.other_fields.get("video_id")).is_none_or(|id| *id == video.to_string())
     }
 
     /// Refuses a misspelled field, which would otherwise erase or keep the wrong text.
@@ -111,7 +135,7 @@ impl EditBody {
         }
         Ok(EditRequest {
             summary: self.summary.unwrap_or_default(),
-            parent: self.parent,
+            parent: self.parent.flatten(),
             expects_absence: self.expect_absent,
             protect: self.protect,
             ..EditRequest::new(video, change)
@@ -202,8 +226,9 @@ async fn delete_video(
     VideoPath(video): VideoPath,
     Query(query): Query<SaveQuery>,
     readable: Readable,
-    JsonBody(body): JsonBody<EditBody>,
+    JsonBody(mut body): JsonBody<EditBody>,
 ) -> EditReply {
+    body.adopt_seen_version(&state, video).await?;
     let request = body.into_request(video, Change::Delete)?;
     save_edit(&state, request, query, readable).await
 }

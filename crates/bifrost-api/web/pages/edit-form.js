@@ -45,9 +45,13 @@ function isSameText(left, right) {
 
 /** Gives each line of `text` the line break that it has in `original`, and a new one the first. @param {string} text @param {string} original */
 function restoreLineBreaks(text, original) {
-  const matches = [...original.matchAll(/([^\r\n]*)(\r\n?|\n)/g)];
-  const lineBreaks = new Map(matches.map(([, line, lineBreak]) => [line, lineBreak]));
-  return text.replace(/([^\n]*)\n/g, (_, line) => line + (lineBreaks.get(line) ?? matches[0]?.[2] ?? "\n"));
+  // The parts are lines and line breaks in turn.
+  const parts = original.split(/(\r\n?|\n)/);
+  const lineBreaks = new Map();
+  for (let index = 1; index < parts.length; index += 2) lineBreaks.set(parts[index - 1], parts[index]);
+  const lines = text.split("\n");
+  const lastLine = lines.pop();
+  return lines.map((line) => line + (lineBreaks.get(line) ?? parts[1] ?? "\n")).join("") + lastLine;
 }
 
 /** Controls normalize line breaks, so an untouched field reads back as the value that was written. */

@@ -710,3 +710,74 @@ async fn export_recreates_no_spam_at_a_peer_that_never_held_it() {
     let report = import_export.await.unwrap();
     assert_eq!([&report["created_count"], &report["skipped_count"]], [0, 1]);
 }
+
+/// Returns the report of an import of rolled-back spam that neither the importer nor one neighbor has held,
+/// while all other peers are paused, or else stopped.
+async fn import_spam_without_its_holders(should_pause: bool) -> Result<Value> {
+    let (cluster, newcomers, holders) = (launch_members().await?, [READER, 5], [0, AUTHOR, 3, 4]);
+    let path = cluster.get_work_directory().join("all.csv");
+    (cluster.get_emulator()).set_partition(&[newcomers.to_vec(), holders.to_vec()], false);
+    read_text(
+        &cluster,
+        AUTHOR,
+        &format!("edit {} --title Spam", make_video_id(1)),
+    )?;
+    read_text(&cluster, AUTHOR, &format!("export {}", path.display()))?;
+    read_text(
+        &cluster,
+        0,
+        &format!("rollback {} --since all", cluster.get_peer_id(AUTHOR)),
+    )?;
+    for peer in holders {
+        wait_until_value(&cluster, [peer], "status", "/neighbor_count", 3.into()).await?;
+        wait_until_value(&cluster, [peer], "status", "/video_count", 0.into()).await?;
+    }
+    cluster.get_emulator().heal_partition();
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    wait_until_value(&cluster, [READER], "status", "/neighbor_count", 5.into()).await?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        let page = get_json(&cluster, READER, "/v1/rollbacks").await?;
+        ensure!(page["rollbacks"][0].is_object(), "{page}");
+        let report = read_json(
+            &cluster,
+            READER,
+            &format!("import {} --dry-run", path.display()),
+        )?;
+        ensure!(report["skipped_count"] == 1, "{report}");
+        Ok(())
+    })
+    .await?;
+    match should_pause {
+        true => holders
+            .iter()
+            .try_for_each(|peer| cluster.pause_peer(*peer))?,
+        false => {
+            cluster.stop_peers(&holders, StopMode::Term).await?;
+            wait_until_value(&cluster, [READER], "status", "/neighbor_count", 1.into()).await?;
+        }
+    }
+    let output = run_command(
+        &cluster,
+        READER,
+        &format!("import {} --json", path.display()),
+    )?;
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_recreates_no_spam_while_its_holders_do_not_answer() {
+    assert_eq!(
+        import_spam_without_its_holders(true).await.unwrap()["created_count"],
+        0
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an import recreates spam that no neighbor has held")]
+async fn export_recreates_no_spam_while_its_holders_are_offline() {
+    let report = import_spam_without_its_holders(false).await.unwrap();
+    assert_eq!(
+        report["created_count"], 0,
+        "known issue: an import recreates spam that no neighbor has held"
+    );
+}

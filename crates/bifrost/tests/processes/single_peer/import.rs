@@ -85,6 +85,28 @@ fn changed_reply_of_a_read_is_based_on_its_version() {
 }
 
 #[test]
+fn returned_reply_of_a_first_version_overwrites_no_later_edit() {
+    let peer = TestPeer::start_founder();
+    peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+    let first_reply = peer.get_json(VIDEO_PATH);
+    peer.send_json(
+        "PATCH",
+        VIDEO_PATH,
+        json!({ "synopsis": "Night", "summary": "Add a synopsis" }),
+    );
+    peer.send_json("PUT", VIDEO_PATH, first_reply)
+        .assert_problem(409, "");
+    let mut reply = peer.get_json(VIDEO_PATH);
+    reply["title"] = json!("Tides");
+    assert_eq!(
+        peer.send_json("PUT", VIDEO_PATH, reply).parse_json()["summary"],
+        ""
+    );
+    let deletion = peer.send_json("DELETE", VIDEO_PATH, peer.get_json(VIDEO_PATH));
+    assert_eq!(deletion.parse_json()["deleted"], true);
+}
+
+#[test]
 fn blank_titles_repeated_tags_and_unchanged_forms_make_no_version() {
     let peer = TestPeer::start_founder();
     let import = |title: &str| {
