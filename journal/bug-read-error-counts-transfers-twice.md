@@ -10,4 +10,7 @@ listing it. After a clean start, the recovery took the run for one that the repo
 **Fix.** A log whose list of runs is unreadable lists a placeholder for all earlier runs, so none of them counts as missing from its reports.
 Those runs then merge by maxima, which can undercount only after an undetected restore as well.
 
-**Test.** `run_that_a_read_error_hid_from_a_report_counts_once`.
+That was only one cause, which I had read from the code, and the script still failed. A model that tested the fix found the other: a listed run
+without readable increments was given branch 0, and kept it when they were read again. It now takes the branch that they are stored under.
+
+**Test.** `run_that_a_read_error_hid_from_a_report_counts_once` and `increments_that_are_read_again_stay_in_their_branch`.

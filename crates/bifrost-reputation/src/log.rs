@@ -176,8 +176,9 @@ impl TransferLog {
             if let Some((run_id, sequence)) = parse_log_id(&log_id)
                 && run_id != self.run_id
             {
-                let (_, counters) =
-                    (counters_by_run.entry(run_id)).or_insert((branch_id, BTreeMap::new()));
+                // A run whose increments were unreadable before has an entry without its branch.
+                let (run_branch_id, counters) = counters_by_run.entry(run_id).or_default();
+                *run_branch_id = branch_id;
                 counters.extend(pairs.iter().map(|pair| (pair.partner, pair.counters)));
                 let byte_count = counters.values().copied().sum::<Counters>().sum_bytes();
                 self.runs.merge_run(

@@ -148,6 +148,24 @@ fn run_that_a_read_error_hid_from_a_report_counts_once() {
 }
 
 #[test]
+fn increments_that_are_read_again_stay_in_their_branch() {
+    let (mut fixture, partner) = start_with_download(100);
+    let intact_entries = take_backup(&fixture);
+    let mut readable_entries = intact_entries.clone();
+    readable_entries.retain(|(key, _)| key.len() <= 64);
+    restore_backup(&mut fixture, &readable_entries);
+    for (key, value) in intact_entries {
+        (fixture.context).write_metadata(Table::Transfers, &key, Some(value));
+    }
+    (fixture.component).reread_transfer_log(&mut fixture.context, 0);
+    fixture.run_until_idle();
+    assert_eq!(
+        fixture.context.reputation.get_first_hand_bytes(&partner),
+        100
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: a disk loss after an undetected restore merges by maxima")]
 fn reports_from_before_and_after_an_undetected_restore_are_added_on_a_new_disk() {
     let (mut fixture, partner) = start_with_download(1);
