@@ -30,6 +30,8 @@ pub(super) struct FetchedHistory {
     text_bytes: usize,
     /// The parents of own edits, with their text.
     pub bases: BTreeMap<EditId, VerifiedEdit>,
+    /// The ids that were requested for `bases`, with or without success.
+    pub requested_ids: std::collections::BTreeSet<EditId>,
     /// Whether further requests are pointless for now.
     pub is_exhausted: bool,
 }

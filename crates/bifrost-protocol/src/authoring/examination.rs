@@ -353,7 +353,8 @@ impl Examiner<'_> {
                 .stored_entry
                 .as_ref()
                 .is_some_and(|entry| matches!(entry.state, State::Waiting | State::Revoked))
-            && !self.fetched.is_exhausted
+            // The fruitless requests can all have been for other versions.
+            && !(self.fetched.is_exhausted && self.fetched.requested_ids.contains(&id))
         {
             return Err(ExaminationError::MissingBase(id));
         }

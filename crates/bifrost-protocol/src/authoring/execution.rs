@@ -200,6 +200,7 @@ impl Authoring {
                             key,
                             result,
                             |fetched, base: Option<VerifiedEdit>| {
+                                fetched.requested_ids.insert(id);
                                 base.is_some_and(|base| fetched.bases.insert(id, base).is_none())
                             },
                         );

@@ -2,30 +2,36 @@
 
 use bifrost_protocol::authoring::Outcome;
 use bifrost_protocol::store::{Store, Write};
-use bifrost_record::EditKind;
+use bifrost_record::{Body, EditKind};
 use bifrost_sim::START_UNIX_MS;
 
 use super::*;
 
 const AUTHOR: usize = 2;
 
+fn sign_edit(
+    simulation: &Simulation,
+    author: usize,
+    parent: Option<&VerifiedEdit>,
+    body: Body,
+) -> VerifiedEdit {
+    let context = simulation.get_signing_context(author, START_UNIX_MS);
+    let (community, kind) = (simulation.get_community(), EditKind::Ordinary);
+    (simulation.get_identity(author))
+        .sign_edit(&community, make_video(0), parent, kind, body, context)
+        .unwrap()
+}
+
 /// Returns the outcome of an edit that adds a tag, after its author has also changed the title.
 fn get_intact_edit_outcome(is_parent_stored: bool) -> Option<Outcome> {
     let mut simulation = start_community(SimulationConfig::with_members(1, 5));
     simulation.stop(AUTHOR);
-    let sign_edit = |author, parent: Option<&VerifiedEdit>, body| {
-        let context = simulation.get_signing_context(author, START_UNIX_MS);
-        let (community, kind) = (simulation.get_community(), EditKind::Ordinary);
-        (simulation.get_identity(author))
-            .sign_edit(&community, make_video(0), parent, kind, body, context)
-            .unwrap()
-    };
     let mut body = make_body("Title");
-    let parent = sign_edit(1, None, body.clone());
+    let parent = sign_edit(&simulation, 1, None, body.clone());
     body.tags.push("noir".into());
-    let edit = sign_edit(AUTHOR, Some(&parent), body.clone());
+    let edit = sign_edit(&simulation, AUTHOR, Some(&parent), body.clone());
     body.title = "Later".into();
-    let winner = sign_edit(AUTHOR, Some(&edit), body);
+    let winner = sign_edit(&simulation, AUTHOR, Some(&edit), body);
     let mut store = simulation.get_store(AUTHOR).clone();
     for edit in (is_parent_stored.then_some(&parent).into_iter()).chain([&edit, &winner]) {
         let (edit, unix_ms) = (edit.clone(), START_UNIX_MS);
@@ -43,4 +49,27 @@ fn get_intact_edit_outcome(is_parent_stored: bool) -> Option<Outcome> {
 fn intact_change_does_not_read_as_changed_if_no_peer_has_its_parent() {
     assert_eq!(get_intact_edit_outcome(true), Some(Outcome::Included));
     assert_eq!(get_intact_edit_outcome(false), None);
+}
+
+#[test]
+fn parent_of_a_recovered_edit_is_fetched_although_an_earlier_parent_is_lost() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 5));
+    let mut chain = Vec::<VerifiedEdit>::new();
+    for (index, author) in [1, AUTHOR, 1, AUTHOR, 3].into_iter().enumerate() {
+        let mut body = (chain.last()).map_or_else(|| make_body("Title"), |edit| edit.body.clone());
+        body.tags.push(format!("tag{index}"));
+        chain.push(sign_edit(&simulation, author, chain.last(), body));
+    }
+    // No peer has the first version, and the author lacks the third.
+    simulation.partition(&[vec![AUTHOR], vec![0, 1, 3, 4]]);
+    for (receiver, index) in [(1, 2), (1, 4), (AUTHOR, 1), (AUTHOR, 3), (AUTHOR, 4)] {
+        let edit = Edit::clone(&chain[index]);
+        (simulation.call(receiver, |peer| peer.submit_foreign_edit(edit).map(drop))).unwrap();
+    }
+    simulation.run_for(seconds(60));
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let report = reader.get_outcome(&chain[3], chain.last()).unwrap();
+    assert_eq!(report.map(|report| report.outcome), Some(Outcome::Included));
 }
