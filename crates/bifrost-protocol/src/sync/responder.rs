@@ -14,8 +14,8 @@ use super::remaining::compute_remaining_response;
 use crate::message::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
 use crate::message::sync::{
     ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_ABSENCES_PER_PAGE,
-    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RangePage,
-    ReferenceLists, Request, Served,
+    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES,
+    RangePage, ReferenceLists, Request, Served, VersionsRequest,
 };
 use crate::store::{StoreError, StoreReader};
 
@@ -52,9 +52,7 @@ impl Responder {
                 deferred_invites,
             } => self.pack_edits(*salt, items, *has_backlog, *accepts_model, deferred_invites)?,
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
-            Request::Versions(request) => {
-                compute_versions_response(request, &*self.reader, &self.roles, self.target_bytes)?
-            }
+            Request::Versions(request) => self.list_versions(request)?,
             Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
             Request::VersionByPrefix(prefix) => encode(&self.reader.find_edit(*prefix).as_deref()),
             Request::Absences { first_key } => encode(
@@ -171,6 +169,19 @@ impl Responder {
             }
         }
         Ok(writer.into_frame(accepts_model && !self.is_processor_saturated))
+    }
+
+    /// Shortens the page only while its compressed size would make the request time out on a slow uplink.
+    fn list_versions(&self, request: &VersionsRequest) -> Result<Vec<u8>, StoreError> {
+        let mut text_bytes = RESPONSE_TARGET_BYTES;
+        loop {
+            let payload =
+                compute_versions_response(request, &*self.reader, &self.roles, text_bytes)?;
+            if payload.len().min(text_bytes) <= 2 * self.target_bytes {
+                return Ok(payload);
+            }
+            text_bytes /= 2;
+        }
     }
 
     fn list_range(&mut self, keys: RangeInclusive<VideoKey>) -> Result<RangePage, StoreError> {

@@ -103,6 +103,10 @@ fn fetch_missed_page(slow_down: impl Fn(&mut Simulation, usize)) -> (HistoryPage
     simulation.start(4);
     simulation.run_for(seconds(20));
     (0..4).for_each(|index| slow_down(&mut simulation, index));
+    (fetch_first_page(&mut simulation), 101)
+}
+
+fn fetch_first_page(simulation: &mut Simulation) -> HistoryPage {
     let (sender, receiver) = mpsc::channel();
     let query = HistoryQuery {
         key: make_video(0).compute_key(),
@@ -115,7 +119,7 @@ fn fetch_missed_page(slow_down: impl Fn(&mut Simulation, usize)) -> (HistoryPage
         })
     });
     simulation.run_for(seconds(20));
-    (receiver.try_recv().unwrap().unwrap(), 101)
+    receiver.try_recv().unwrap().unwrap()
 }
 
 #[test]
@@ -134,8 +138,8 @@ fn page_without_an_answer_is_incomplete() {
     assert!(page.versions.len() < version_count && page.is_incomplete);
 }
 
-#[test]
-fn rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor() {
+/// Returns an edit of peer 2 that a rollback has published after the rejection of its reapplication.
+fn publish_rejected_edit() -> (Simulation, VerifiedEdit) {
     let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 8, 0).with_catalog(1));
     simulation.partition(&[vec![0, 2, 3, 4, 5], vec![1, 6, 7, 8, 9]]);
     let edit = add_tag(&mut simulation, 2, "noir");
@@ -153,8 +157,57 @@ fn rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor() {
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(60));
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    (simulation, edit)
+}
+
+#[test]
+fn rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor() {
+    let (mut simulation, edit) = publish_rejected_edit();
     change_body(&mut simulation, 3, |body| {
         body.tags.retain(|tag| tag != "noir")
     });
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a published edit reads as rejected below a gap")]
+fn rejected_edit_that_the_winner_builds_on_is_changed_during_an_absence() {
+    let (mut simulation, edit) = publish_rejected_edit();
+    simulation.stop(2);
+    change_body(&mut simulation, 3, |body| {
+        body.tags.retain(|tag| tag != "noir")
+    });
+    for number in 0..8 {
+        set_title(&mut simulation, 3, &format!("Title {number}"));
+    }
+    simulation.run_for(seconds(120));
+    simulation.start(2);
+    simulation.run_for(seconds(60));
+    assert_eq!(
+        get_outcome(&simulation, &edit),
+        Outcome::Changed,
+        "known issue: a published edit reads as rejected below a gap"
+    );
+}
+
+#[test]
+fn upload_limit_does_not_shorten_a_page_that_compresses_well() {
+    let mut simulation = start_community(SimulationConfig::with_members(5, 5).with_catalog(1));
+    simulation.stop(4);
+    change_body(&mut simulation, 1, |body| {
+        body.synopsis = "The tide rises. ".repeat(500)
+    });
+    let version_count = edit_repeatedly(&mut simulation, 20).len() + 1;
+    for index in 0..4 {
+        simulation.stop(index);
+        simulation.configure(index, |config, _| {
+            config.upload_bytes_per_second = Some(8000)
+        });
+    }
+    (0..5).for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(60));
+    assert_eq!(
+        fetch_first_page(&mut simulation).versions.len(),
+        version_count
+    );
 }
