@@ -13,4 +13,8 @@ The store also retries unreadable segments, and rebuilds once one is readable.
 
 The stored marker is that of the start, so the next start recovers again. That stays, because lost role records and metadata are still in memory until then.
 
-**Test.** `running_peer_that_loses_winners_catches_up_before_it_answers` and `open_store_recovers_frames_that_become_readable_and_reports_the_change`.
+A model that tested this fix found two regressions. Read errors of 4 s made a small community wait for `assume-current`, so a rebuild is now repeated for 20 s before
+unreadable frames count as lost. A longer error still needs the recovery: meanwhile the peer may have written lower winners, so readable frames do not undo it. And the winners of a recovery had no
+`shown` events, so `lagged` now follows `ready` after a loss.
+
+**Test.** `rebuild_counts_unreadable_frames_as_lost_only_if_the_error_lasts`, `recovery_from_a_loss_of_data_is_reported_as_a_lag`, `running_peer_that_loses_winners_catches_up_before_it_answers` and `open_store_recovers_frames_that_become_readable_and_reports_the_change`.

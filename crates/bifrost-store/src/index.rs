@@ -301,6 +301,11 @@ impl Index {
         }
     }
 
+    #[cfg(test)]
+    pub fn mark_corrupt(&self) {
+        self.is_corrupt.store(true, Ordering::Relaxed);
+    }
+
     /// Returns whether a read has found corruption, so that the index must be rebuilt.
     pub fn is_corrupt(&self) -> bool {
         self.is_corrupt.load(Ordering::Relaxed)

@@ -13,12 +13,14 @@ use crate::disk_limit::DiskLimit;
 use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
 use crate::index::Index;
-use crate::recovery::{Recovery, list_recovered_segments};
+use crate::recovery::{Recovery, list_recovered_segments, report_unreadable_sector};
 use crate::scrub::Scrub;
 use crate::staging::Shared;
 
 /// The delay after a failure, and the interval of the check for corruption that a reader found.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a rebuild is repeated before unreadable frames count as lost, because errors can be temporary.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The first and the longest wait before unreadable segments are read again.
 const MIN_REREAD_DELAY: Duration = Duration::from_secs(5);
 const MAX_REREAD_DELAY: Duration = Duration::from_secs(3600);
@@ -40,6 +42,8 @@ struct Maintenance<'scope, 'env> {
     /// When the segments that a rebuild could not read were last tried, and the wait until the next try.
     reread_at: Instant,
     reread_delay: Duration,
+    /// When the first of the current attempts to rebuild the index met an unreadable sector.
+    unreadable_since: Option<Instant>,
 }
 
 /// Runs until the store closes, then writes a last checkpoint.
@@ -57,6 +61,7 @@ pub(crate) fn run_maintenance(shared: &Shared) {
             unwritten_checkpoint: None,
             reread_at: Instant::now(),
             reread_delay: MIN_REREAD_DELAY,
+            unreadable_since: None,
         };
         let mut has_failed = false;
         let mut disk_limit = DiskLimit::default();
@@ -101,7 +106,14 @@ impl Maintenance<'_, '_> {
             self.reread_delay = MIN_REREAD_DELAY;
         }
         if index.is_corrupt() || self.has_recovered_segment()? {
-            self.rebuild_index()?;
+            match self.rebuild_index() {
+                Err(error) if error == report_unreadable_sector() => {
+                    self.unreadable_since.get_or_insert_with(Instant::now);
+                    return Ok(false);
+                }
+                result => result?,
+            }
+            self.unreadable_since = None;
             return Ok(true);
         }
         self.start_compaction();
@@ -233,6 +245,8 @@ impl Maintenance<'_, '_> {
             // This also removes the frames of a failed append.
             durable_end: engine.appender.prepare_append().map_err(convert_io_error)?,
             has_lost_frames: false.into(),
+            skips_unreadable_frames: (self.unreadable_since)
+                .is_some_and(|time| time.elapsed() >= UNREADABLE_TIMEOUT),
         };
         let (index, checkpoint) = recovery.rebuild_index(Some(&database.get_index()))?;
         let report_loss = || {

@@ -39,6 +39,8 @@ pub(crate) struct Recovery<'a> {
     pub durable_end: Address,
     /// Whether frames that were durable have been found missing or corrupt.
     pub has_lost_frames: Cell<bool>,
+    /// Whether a rebuild leaves out unreadable frames. Otherwise it fails with [`report_unreadable_sector`].
+    pub skips_unreadable_frames: bool,
 }
 
 /// How the frames' references to the index entries that they replace are treated.
@@ -66,6 +68,7 @@ pub(crate) fn recover_store(
         options: &options,
         durable_end: appender.end,
         has_lost_frames: false.into(),
+        skips_unreadable_frames: true,
     };
     let mut previous_index = None;
     let mut replay_bytes = 0;
@@ -133,6 +136,10 @@ pub(crate) fn recover_store(
         checkpoint.fingerprints,
         options,
     ))
+}
+
+pub(crate) fn report_unreadable_sector() -> StoreError {
+    StoreError::Io("a sector of the log is unreadable".into())
 }
 
 pub(crate) fn get_unreadable_path(directory: &Path, segment: u64) -> PathBuf {
@@ -240,6 +247,9 @@ impl Recovery<'_> {
                 }
             }
             if mode == Mode::Rebuild && scanner.has_unreadable_sector {
+                if !self.skips_unreadable_frames {
+                    return Err(report_unreadable_sector());
+                }
                 File::create(self.get_unreadable_path(segment)).map_err(convert_io_error)?;
             }
         }

@@ -27,6 +27,8 @@ struct Subscription {
     /// The `shown` events that follow the next `ready`.
     deferred_events: VecDeque<sse::Event>,
     missed_count: u64,
+    /// Whether the open store has lost data. The peer reports no winner that it fetches to recover.
+    has_lost_data: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Subscription {
@@ -69,7 +71,10 @@ impl Subscription {
                     }
                 }
                 _ => {
-                    self.is_ready |= matches!(event, Event::Ready);
+                    if matches!(event, Event::Ready) {
+                        self.is_ready = true;
+                        self.missed_count += u64::from((self.has_lost_data)());
+                    }
                     return convert_event(&event);
                 }
             }
@@ -82,11 +87,13 @@ pub(super) fn create_router() -> Router<ApiState> {
 }
 
 async fn stream_events(State(state): State<ApiState>) -> ApiResult<impl IntoResponse> {
+    let node = state.get_node().clone();
     let subscription = Subscription {
-        receiver: state.get_node().subscribe(),
+        receiver: node.subscribe(),
         is_ready: state.call(|peer| peer.is_ready()).await?,
         deferred_events: VecDeque::new(),
         missed_count: 0,
+        has_lost_data: Box::new(move || node.get_loss_sequence() > 0),
     };
     let events = stream::unfold(subscription, move |mut subscription| {
         let state = state.clone();
@@ -158,9 +165,29 @@ mod tests {
             is_ready: true,
             deferred_events,
             missed_count: 1,
+            has_lost_data: Box::new(|| false),
         };
         sender.send(Event::RolesChanged).unwrap();
         for expected_text in [r#"missed_count\":2"#, "event: roles_changed"] {
+            let event = subscription.receive_event(|| async { Some(true) }).await;
+            assert!(format!("{event:?}").contains(expected_text), "{event:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn recovery_from_a_loss_of_data_is_reported_as_a_lag() {
+        let (sender, receiver) = tokio::sync::broadcast::channel(4);
+        let mut subscription = Subscription {
+            receiver,
+            is_ready: true,
+            deferred_events: VecDeque::new(),
+            missed_count: 0,
+            has_lost_data: Box::new(|| true),
+        };
+        for event in [Event::Syncing, Event::Ready, Event::RolesChanged] {
+            sender.send(event).unwrap();
+        }
+        for expected_text in ["event: ready", "event: lagged", "event: roles_changed"] {
             let event = subscription.receive_event(|| async { Some(true) }).await;
             assert!(format!("{event:?}").contains(expected_text), "{event:?}");
         }
@@ -175,6 +202,7 @@ mod tests {
                 is_ready: false,
                 deferred_events: VecDeque::new(),
                 missed_count: 0,
+                has_lost_data: Box::new(|| false),
             };
             for generation in 1..5 {
                 let video = bifrost_record::VideoId::V2([1; 32]);

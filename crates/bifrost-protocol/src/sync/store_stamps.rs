@@ -30,6 +30,8 @@ struct StoreSequence {
 #[derive(Default)]
 pub(super) struct Stamps {
     staged: Option<StoreSequence>,
+    /// Whether the stored number is unknown, so that no stamp proves a restore.
+    is_unreadable: bool,
     /// The latest stamp of this process whose number is durable.
     issued: Option<StoreStamp>,
     /// The store's last position when `staged` was written.
@@ -90,7 +92,9 @@ impl Stamps {
 
 impl Synchronizer {
     pub(super) fn load_store_sequence(&mut self, context: &Context) {
-        self.stamps.staged = read_value(context, SEQUENCE_KEY);
+        let value = context.reader.get_metadata(Table::Sync, SEQUENCE_KEY);
+        self.stamps.is_unreadable = value.is_err();
+        self.stamps.staged = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
     }
 
     /// Issues the next stamp, unless no winner has changed since this process issued one.
@@ -178,6 +182,7 @@ impl Synchronizer {
         }
         stamps.max_returned_number = stamps.max_returned_number.max(stamp.sequence);
         if context.status.disk != DiskState::Replaced
+            && !stamps.is_unreadable
             && (stamps.staged).is_none_or(|staged| stamp.sequence > staged.number)
         {
             tracing::warn!(

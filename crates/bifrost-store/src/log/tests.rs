@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use bifrost_catalog::store::{Store, Table, Write};
+use bifrost_catalog::store::{Store, StoreReader, Table, Write};
 use parking_lot::Mutex;
 
 use super::*;
@@ -109,6 +109,37 @@ fn open_store_recovers_frames_that_become_readable_and_reports_the_change() {
         std::thread::sleep(Duration::from_millis(20));
     }
     assert!(reader.get_loss_sequence() > 0);
+}
+
+#[test]
+fn rebuild_counts_unreadable_frames_as_lost_only_if_the_error_lasts() {
+    for is_temporary in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let mut opened = open_store(path);
+        (0..12).for_each(|key| commit_value(&mut opened, key));
+        drop(opened);
+        let format = crate::directory::load_format(path, Default::default()).unwrap();
+        let store = crate::recovery::recover_store(path, format, StoreOptions::default());
+        let (reader, marker) = (Arc::new(store.unwrap()), crate::read_disk_marker(path));
+        let lock_file = crate::directory::lock_directory(path).unwrap();
+        set_unreadable_range(path, 4096..8192);
+        reader.database.get_index().mark_corrupt();
+        let handle = crate::writer::start_threads(&reader, lock_file, Box::new(|_| {})).unwrap();
+        // Each attempt creates the next generation of the index before it reads the log.
+        let deadline = std::time::Instant::now() + TIMEOUT;
+        while !path.join("index-1").exists() {
+            assert!(std::time::Instant::now() < deadline, "no rebuild starts");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        if is_temporary {
+            std::thread::sleep(Duration::from_secs(2));
+            set_unreadable_range(path, 0..0);
+        }
+        assert!(handle.wait_for_index_rebuild());
+        assert_eq!(reader.get_loss_sequence() == 0, is_temporary);
+        assert_eq!(crate::read_disk_marker(path) == marker, is_temporary);
+    }
 }
 
 #[test]

@@ -234,3 +234,14 @@ fn peer_with_a_full_disk_that_missed_a_role_change_stays_syncing() {
     simulation.set_disk_full(3, false);
     assert_current_when_ready(&mut simulation, 3, seconds(10), &[]);
 }
+
+#[test]
+fn unreadable_sequence_is_not_taken_for_a_restore() {
+    let mut simulation = start_members();
+    simulation.stop(3);
+    let table = bifrost_protocol::store::Table::Sync;
+    (simulation.get_store(3)).corrupt_metadata(table, b"store_sequence");
+    assert!(!is_restore_detected(&mut simulation));
+    simulation.stop(3);
+    assert!(!is_restore_detected(&mut simulation));
+}
