@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use bifrost_record::{EditId, IdPrefix128, RoleTable, Validity, VerifiedEdit, VideoKey};
+use bifrost_record::{
+    Authority, EditId, IdPrefix128, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
+};
 
 use crate::Context;
 use crate::store::{StoreError, StoreReader, VersionSummary};
@@ -22,13 +24,7 @@ pub(crate) fn list_unjudged_edits(
     key: VideoKey,
 ) -> Result<Vec<VerifiedEdit>, StoreError> {
     let versions = read_versions(reader, key, usize::MAX)?;
-    let is_candidate = |version: &&VersionSummary| {
-        roles.check_headers(version.get_headers()) == Validity::Revoked
-            && roles.are_headers_reviewable(version.get_headers())
-    };
-    let candidates = BTreeMap::from_iter(
-        (versions.iter().filter(is_candidate)).map(|version| (version.rank, version)),
-    );
+    let candidates = select_reviewable_copies(roles, &versions);
     if candidates.is_empty() {
         return Ok(Vec::new());
     }
@@ -40,7 +36,43 @@ pub(crate) fn list_unjudged_edits(
         .collect())
 }
 
+/// Selects one copy of each revoked edit among `versions` that belongs in review. A custodian also
+/// stores a guest's edit without its endorsement, which does not show that the edit was ever valid.
+fn select_reviewable_copies<'a>(
+    roles: &RoleTable,
+    versions: &'a [VersionSummary],
+) -> BTreeMap<Rank, &'a VersionSummary> {
+    let mut copies = Vec::from_iter(versions.iter().filter(|version| {
+        roles.check_headers(version.get_headers()) == Validity::Revoked
+            && roles.are_headers_reviewable(version.get_headers())
+    }));
+    copies.sort_by_key(|version| version.endorsement.is_some());
+    BTreeMap::from_iter(copies.into_iter().map(|version| (version.rank, version)))
+}
+
 impl Context {
+    /// Returns the copy of the edit `id` that this peer offers for review.
+    pub(crate) fn read_offered_edit(
+        &self,
+        id: &EditId,
+    ) -> Result<Option<VerifiedEdit>, StoreError> {
+        let Some(edit) = self.reader.get_edit(id)? else {
+            return Ok(None);
+        };
+        if edit.endorsement.is_some()
+            || edit.header.payload.authority.get_base() != Authority::Guest
+            || self.roles.check_edit(&edit) != Validity::Revoked
+        {
+            return Ok(Some(edit));
+        }
+        let mut versions = read_versions(&*self.reader, edit.key(), usize::MAX).unwrap_or_default();
+        versions.retain(|version| version.rank.id == *id);
+        match select_reviewable_copies(&self.roles, &versions).pop_first() {
+            Some((_, version)) => read_version(&*self.reader, version).map(Some),
+            None => Ok(Some(edit)),
+        }
+    }
+
     /// Returns whether the pending `edit` builds on a version that a revocation has removed. Endorsing it
     /// would publish that text again, whereas a review merges only its own change.
     pub(crate) fn has_revoked_base(&self, edit: &VerifiedEdit) -> bool {

@@ -213,7 +213,7 @@ impl Moderation {
             let age_ms =
                 decode(&value).map_or(u64::MAX, |unix_ms| context.unix_ms.abs_diff(unix_ms));
             let id = key[1..].try_into().map(RecordId).unwrap_or_default();
-            match context.reader.get_edit(&id) {
+            match context.read_offered_edit(&id) {
                 Ok(Some(edit))
                     if (edit.author() == context.peer_id() || age_ms < OFFER_LIFETIME_MS)
                         && !is_decided(context, &edit) =>
@@ -291,7 +291,7 @@ impl Moderation {
             .filter(|submission| !self.queue.contains_change(&submission.change_id));
         for id in Vec::from_iter(unqueued.map(|submission| submission.rank.id)) {
             if !self.queue.is_full()
-                && let Ok(Some(edit)) = context.reader.get_edit(&id)
+                && let Ok(Some(edit)) = context.read_offered_edit(&id)
             {
                 self.add_to_review_queue(context, &edit);
             }
@@ -392,7 +392,7 @@ impl Moderation {
             let edit = match submission {
                 Some(submission) => {
                     let is_first_request = !std::mem::replace(&mut submission.was_requested, true);
-                    let edit = context.reader.get_edit(&submission.rank.id);
+                    let edit = context.read_offered_edit(&submission.rank.id);
                     // The moderator may have left other edits for later. Repeated requests, as for
                     // an author whose share of the queue is full, do not stop the backoff.
                     if is_first_request

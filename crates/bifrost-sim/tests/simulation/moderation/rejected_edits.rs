@@ -1,5 +1,6 @@
-//! No undo publishes a rejected fix, or the rejected edit of a blocked guest.
+//! A removed moderator's fix and a blocked guest's edit reach review, and no undo ends their rejection.
 
+use bifrost_protocol::message::Message;
 use bifrost_record::RevocationCommand;
 
 use super::review::wait_until_queued;
@@ -87,5 +88,37 @@ fn undo_of_a_removal_does_not_publish_a_rejected_fix() {
         assert_eq!(get_title(&simulation, 3, 0), "Video 0");
         let fix = submit_fix(&mut simulation, MODERATOR, 0, "Later", true);
         simulation.wait_until_shown(seconds(30), &fix);
+    }
+}
+
+#[test]
+fn blocked_guests_edit_reaches_review_if_only_its_custodians_hold_it() {
+    for is_restarted in [false, true] {
+        let config = SimulationConfig::with_roles(1, 2, 3, 1).with_catalog(1);
+        let mut simulation = start_community(config);
+        simulation.partition(&[vec![0, 1], vec![2, 3, 4, 5]]);
+        simulation.run_for(seconds(60));
+        // The custodians store the edit before its endorsement.
+        simulation.set_filter(|_, message| !matches!(message, Message::Admission(_)));
+        let edit = submit_edit(&mut simulation, 5, 0, "In flight");
+        simulation.run_for(seconds(2));
+        simulation.clear_filter();
+        simulation.run_for(seconds(30));
+        assert!(simulation.is_showing(2, &edit));
+        simulation.stop(5);
+        let target = get_target(&simulation, 5);
+        (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+        if is_restarted {
+            let records = simulation.get_peer(0).get_roles().get_records().clone();
+            for record in records.values().chain(records.values()) {
+                let record = bifrost_record::AuthorityRecord::clone(record);
+                let _ = simulation.call(2, |peer| peer.submit_authority_record(record));
+            }
+            simulation.run_for(seconds(30));
+            (2..5).for_each(|index| simulation.stop(index));
+            (2..5).for_each(|index| simulation.start(index));
+        }
+        simulation.heal();
+        wait_until_queued(&mut simulation, seconds(600), &[0, 1], &[&edit]);
     }
 }
