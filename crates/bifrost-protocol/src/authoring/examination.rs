@@ -558,10 +558,48 @@ impl Examiner<'_> {
                 return self.rebase_edit(own, None, later_edits, &lost_ids, transition);
             }
         }
+        if self.lacks_lost_ancestor(own, &mut transition.ancestry) {
+            is_concurrent = true;
+            if !own.is_included_in(transition.winner)
+                && self.is_undone_by_unknown_original(own, witness, &mut transition.ancestry)
+            {
+                return Ok(State::Conflict(ConflictCause::MissingHistory));
+            }
+        }
         Ok(State::Applied {
             witness,
             is_concurrent,
         })
+    }
+
+    /// Returns whether the stored ancestors of `own` end before one of the winner.
+    fn lacks_lost_ancestor(&self, own: &OwnEdit, ancestry: &mut Ancestry<'_>) -> bool {
+        let lost_count = self.list_lost_ancestors(own, ancestry, |_| true).len();
+        (self.iter_ancestors(own).take(lost_count).last())
+            .and_then(|edit| edit.parent())
+            .is_some_and(|id| !self.is_stored(&id))
+    }
+
+    /// Returns whether a version above `witness` has undone a part of `own`, and reapplies an edit
+    /// that this peer lacks. That edit can be an ancestor of `own` as well as a successor.
+    fn is_undone_by_unknown_original(
+        &self,
+        own: &OwnEdit,
+        witness: Rank,
+        ancestry: &mut Ancestry<'_>,
+    ) -> bool {
+        let versions = ancestry.list_ancestors(Some(witness));
+        (versions.iter())
+            .filter(|node| node.original.is_some_and(|id| !self.is_stored(&id)))
+            .any(|node| {
+                let parent = node.parent.and_then(|id| ancestry.read_body(&id));
+                (parent.zip(ancestry.read_body(&node.rank.id)))
+                    .is_some_and(|(parent, body)| !own.has_remainder(&parent, &body))
+            })
+    }
+
+    fn is_stored(&self, id: &EditId) -> bool {
+        matches!(self.reader.get_edit(id), Ok(Some(_)))
     }
 
     /// Calls [`Rebase::add_edit`], and reports an overlap with each revert that `own` is concurrent to.

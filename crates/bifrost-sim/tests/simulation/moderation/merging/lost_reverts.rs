@@ -124,3 +124,27 @@ fn revert_of_a_reapplication_is_a_conflict_if_the_winner_builds_on_the_original(
         Some(ConflictCause::Overlap(vec![Field::Title]))
     );
 }
+
+#[test]
+fn removal_is_a_conflict_if_an_ancestor_that_its_author_lacks_is_reapplied() {
+    let mut simulation = start_partition(31);
+    simulation.stop(2);
+    let addition = add_tag(&mut simulation, 3, "draft");
+    set_title(&mut simulation, 4, "Corrected");
+    simulation.run_for(seconds(120));
+    simulation.stop(3);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    let removal = change_body(&mut simulation, 2, |body| {
+        body.tags = vec!["noir".to_owned()];
+    });
+    extend_branch(&mut simulation, 6, 5);
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &removal), Outcome::Reapplied);
+    assert!(!simulation.get_store(2).has_durable_edit(&addition));
+    simulation.start(3);
+    simulation.run_for(seconds(120));
+    assert!(get_body(&simulation, 2).tags.contains(&"draft".to_owned()));
+    assert_eq!(get_outcome(&simulation, &removal), Outcome::Conflict);
+}
