@@ -129,7 +129,8 @@ impl HistoryCursor {
         if let Some(position) = self.position {
             (last_rank, winner) = (position.last_rank, position.winner);
             entries.retain(|entry @ (version, relation)| {
-                let is_later = Some(version.version()) > winner && *relation != Relation::Revoked;
+                let is_later = winner.is_some_and(|winner| version.version() > winner)
+                    && *relation != Relation::Revoked;
                 get_sort_key(entry) < position.last_key
                     && Some(version.version()) != winner
                     && !is_later

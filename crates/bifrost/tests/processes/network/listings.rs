@@ -700,3 +700,26 @@ async fn restored_history_of_several_windows_has_one_order() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_of_a_removed_description_continues_after_an_undo() -> Result<()> {
+    let cluster = launch_members().await?;
+    for title in ["1", "2", "3"] {
+        publish_title(&cluster, VANDAL, 1, title).await?;
+    }
+    let (rollback_id, path) = (roll_back_vandal(&cluster).await?, format_history_path(1));
+    let page = get_json(&cluster, OWNER, &format!("{path}limit=1")).await?;
+    read_text(
+        &cluster,
+        OWNER,
+        &format!("rollback --undo {}", rollback_id.as_str().unwrap()),
+    )?;
+    wait_until_value(&cluster, [OWNER], "status", "/video_count", json!(1)).await?;
+    let path = format!("{path}cursor={}", page["next_cursor"].as_str().unwrap());
+    let items = summarize_items(&get_json(&cluster, OWNER, &path).await?["versions"]);
+    assert_eq!(
+        Vec::from_iter(items.iter().map(|item| &item[0])),
+        ["2", "1"]
+    );
+    Ok(())
+}
