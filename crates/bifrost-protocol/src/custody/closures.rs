@@ -5,14 +5,13 @@
 use bifrost_record::{EditId, PeerId, RecordId, decode, encode};
 
 use super::{Custody, CustodyMessage};
+use crate::closures::make_closure_key;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::custody::Closure;
 use crate::store::{Table, visit_metadata};
 use crate::{Channel, Context, LinkId};
 
-/// In [`Table::Custody`], before the author and the edit id. The value is the tag and a Unix time.
-const CLOSURE_PREFIX: u8 = 3;
 /// Limit on the closures that are read from one link.
 const MAX_RECEIVED_COUNT: usize = 4096;
 /// Each new neighbor gets this many of the newest own closures, up to this age.
@@ -23,10 +22,6 @@ const MAX_REPEATED_AGE_MS: u64 = 30 * 86_400_000;
 pub(super) struct ClosureLinkState {
     has_sent: bool,
     received_count: usize,
-}
-
-fn make_key(author: PeerId, suffix: &[u8]) -> Vec<u8> {
-    [&encode(&(CLOSURE_PREFIX, author)), suffix].concat()
 }
 
 fn make_own_closure(context: &Context, id: EditId) -> Closure {
@@ -43,7 +38,7 @@ fn list_closures(context: &Context, author: PeerId) -> Vec<(Closure, u64)> {
     let _ = visit_metadata(
         &*context.reader,
         Table::Custody,
-        &make_key(author, &[]),
+        &make_closure_key(author, &[]),
         |(key, value)| {
             if let (Some(id), Ok((tag, unix_ms))) = (key.last_chunk(), decode(&value)) {
                 closures.push((
@@ -67,7 +62,7 @@ fn store_closure(context: &mut Context, author: PeerId, closure: &Closure) -> bo
         let value = encode(&(closure.tag, context.unix_ms));
         context.write_metadata(
             Table::Custody,
-            &make_key(author, &closure.id.0),
+            &make_closure_key(author, &closure.id.0),
             Some(value),
         );
     }
@@ -89,16 +84,6 @@ pub(super) fn return_closures(context: &mut Context, link: LinkId) {
         link,
         closures.map(|(closure, _)| closure).collect(),
     );
-}
-
-impl Context {
-    /// Returns whether `author` is known to have dismissed or resolved the conflict of its edit `id`.
-    pub(crate) fn has_closure(&self, author: PeerId, id: &EditId) -> bool {
-        let value = self
-            .reader
-            .get_metadata(Table::Custody, &make_key(author, &id.0));
-        matches!(value, Ok(Some(_)))
-    }
 }
 
 impl Custody {

@@ -1,0 +1,21 @@
+//! Reads the closures of conflicts that the `custody` component stores.
+
+use bifrost_record::{EditId, PeerId, encode};
+
+use crate::Context;
+use crate::store::Table;
+
+/// In [`Table::Custody`], before the author and the edit id. The value is the tag and a Unix time.
+const CLOSURE_PREFIX: u8 = 3;
+
+pub(crate) fn make_closure_key(author: PeerId, suffix: &[u8]) -> Vec<u8> {
+    [&encode(&(CLOSURE_PREFIX, author)), suffix].concat()
+}
+
+impl Context {
+    /// Returns whether `author` is known to have dismissed or resolved the conflict of its edit `id`.
+    pub(crate) fn has_closure(&self, author: PeerId, id: &EditId) -> bool {
+        let key = make_closure_key(author, &id.0);
+        matches!(self.reader.get_metadata(Table::Custody, &key), Ok(Some(_)))
+    }
+}
