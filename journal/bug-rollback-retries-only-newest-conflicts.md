@@ -8,4 +8,5 @@
 
 **Fix.** The limit is 1,024 if the winner's rank has fallen.
 
-**Test.** `rollback_merges_a_conflict_below_many_newer_ones`, `rollback_merges_all_conflicts_of_a_video`.
+**Test.** `rollback_merges_a_conflict_below_many_newer_ones`. `rollback_merges_all_conflicts_of_a_video` also passes without the fix: all its conflicts
+can merge, and each reapplication is a new winner, with which the next 16 are examined.

@@ -52,16 +52,16 @@ It agrees with the last table above: those three checks stay weaker than their f
 
 | Change | Test or check | Now |
 |---|---|---|
-| `631fe23` | `rollback_merges_all_conflicts_of_a_video` became a test with one mergeable conflict instead of 20 | Both exist, and pass |
+| `631fe23` | `rollback_merges_all_conflicts_of_a_video` became a test with one mergeable conflict instead of 20 | Both exist, and pass. Only the newer one fails without [its fix](bug-rollback-retries-only-newest-conflicts.md) |
 | `4ff3fb9` | `corrupt_winner_that_is_revoked_is_removed` restarted its peer after the damage | It runs with and without a restart |
+| `d159547` | `random_pages_have_every_item_once_after_rollbacks_and_undos` sorted a history before the comparison | It compares the pages as they arrive, since their order no longer depends on [their length](bug-history-order-depends-on-page-length.md) |
 | `fa7a79b`, `6ceda32` | The sweep excused a lost generation of a removed description after any restore with a missing or unchanged marker | Only for a peer that has no marker in its configuration, which no real peer lacks. Without that excuse, seeds 3237 and 8001354 of `a20cb53` fail |
 
 ## Weaker, because the product is
 
 | Change | Test or check | Reason |
 |---|---|---|
-| `d159547` | Restarted peers must stay `syncing` for 40 s, not 240 s, while the holders of an edit are absent | The wait was cut from 5 minutes to 45 s |
-| `d159547` | `random_pages_have_every_item_once_after_rollbacks_and_undos` sorted a history before the comparison | The order depended on the [length of the pages](bug-history-order-depends-on-page-length.md) |
+| `d159547` | Restarted peers must stay `syncing` for 40 s, not 240 s, while the holders of an edit are absent | The wait was cut from 5 minutes to 45 s, and the test still has 40 s. Each returning member now renews the wait, for up to 4 minutes, but holders that all return after it [still come too late](bug-community-restart-answers-outdated.md) |
 | `8f86efa` | An author that lost its disk lists a losing edit as a conflict, instead of reapplying it | It cannot know whether a successor undid the change |
 | `98916da`, `30d53b5` | A wiped owner among guests needs `assume-current`, in one test and in the sweep | A stale guest must not make it ready. The sweep uses this 7 times, of 500 overrides |
 | `89eabfe`, `a81dbf5` | `GenerationHasCause` accepts a guest's generation during a recovery, or after 45 s without a member | These are the documented rules, and another peer must hold that generation. The first was used 4 times, and the second never |
@@ -87,3 +87,21 @@ log, of a reloaded search page, and of store format 6. All failed, except for th
 - `form_keeps_a_protection_that_appears_meanwhile` passed, because a later fix also covers it. Only a reloaded form needs the first one.
 - No browser test covered the form for consecutive conflicts, the preview and the log of a moderator's rollback, or a seen restoration in the watchlist.
 - No test required that a store of format 5 becomes format 6.
+
+# Changes after `21f1612`
+
+Two more models, which wrote none of them, read every removed or changed line of the tests and checkers. Each expected failure of `21f1612` is still one,
+or has become a passing test of the same scenario, except as listed here.
+
+| Test or check | Verdict |
+|---|---|
+| The test of two readers of one search passes a cursor | Weaker, because readers that pass only `offset` still disturb each other. The old scenario is an expected failure again |
+| The expected failures of seeds 3005280, 3012789 and 3012795 | Replaced by scenario tests, because the run of a seed changes with the protocol |
+| A link across a partition is no path to a member | The [old rule was wrong](bug-sweep-counts-link-across-partition.md) |
+| An own edit may lack an outcome if no disk has its parent | Weaker, because the product is: its earlier outcome was a guess |
+| `ShownIsValid` accepts the roles between two readings of a disk | The [old rule was wrong](bug-sweep-misses-brief-validity.md) |
+| The owner may revoke a rejected fix without a command | Follows [a fix](bug-undo-of-removal-publishes-rejected-fix.md), and holds only if another revocation has covered that edit |
+
+These tests were run with their fixes reverted, and failed: `earlier_of_two_overlapping_pending_edits_is_a_conflict`,
+`edits_that_only_neighbors_had_at_a_crash_become_saved`, `acceptance_reaches_an_absent_moderator_and_replaces_a_concurrent_rejection`,
+`watcher_lists_an_edit_that_was_superseded_during_its_absence` and `rollback_merges_a_conflict_below_many_newer_ones`.
