@@ -11,3 +11,4 @@ then, provided that the undone revocation covered it and the fix is dated before
 owner's peer remove any fix by signing a rejection. So a fix that is dated ahead, and that the owner's peer lacked at the undo, is not revoked.
 
 **Test.** `undo_of_a_removal_does_not_publish_a_rejected_fix`.
+`undo_of_a_removal_does_not_publish_a_future_dated_rejected_fix_that_the_owner_lacked` is expected to fail.

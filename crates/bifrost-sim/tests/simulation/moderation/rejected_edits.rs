@@ -55,34 +55,44 @@ fn undo_of_a_guests_block_never_shows_its_rejected_edit() {
     assert!(!was_shown(&simulation, &edit));
 }
 
+/// The owner undoes the removal of a moderator whose fix was in flight, and has been rejected.
+pub(super) fn undo_removal_after_rejection(
+    is_owner_absent: bool,
+    clock_offset_ms: i64,
+) -> (Simulation, VerifiedEdit) {
+    let mut simulation = start_without_owner();
+    simulation.set_clock_offset(MODERATOR, clock_offset_ms);
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Rejected", true);
+    simulation.run_for(seconds(30));
+    let key = fix.author();
+    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+    if is_owner_absent {
+        // The owner's peer never gets the fix for review.
+        let records = simulation.get_peer(0).get_roles().get_records().clone();
+        simulation.run_for(seconds(1));
+        simulation.stop(0);
+        for record in records.values().chain(records.values()) {
+            let record = bifrost_record::AuthorityRecord::clone(record);
+            let _ = simulation.call(REVIEWER, |peer| peer.submit_authority_record(record));
+        }
+    }
+    simulation.heal();
+    if !is_owner_absent {
+        wait_until_queued(&mut simulation, seconds(600), &[0], &[&fix]);
+    }
+    reject_edit(&mut simulation, &fix);
+    if is_owner_absent {
+        simulation.start(0);
+        simulation.run_for(seconds(60));
+    }
+    undo_command(&mut simulation, RevocationCommand::Demotion);
+    (simulation, fix)
+}
+
 #[test]
 fn undo_of_a_removal_does_not_publish_a_rejected_fix() {
-    for is_owner_absent in [false, true] {
-        let mut simulation = start_without_owner();
-        let fix = submit_fix(&mut simulation, MODERATOR, 0, "Rejected", true);
-        simulation.run_for(seconds(30));
-        let key = fix.author();
-        (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
-        if is_owner_absent {
-            // The owner's peer never gets the fix for review.
-            let records = simulation.get_peer(0).get_roles().get_records().clone();
-            simulation.run_for(seconds(1));
-            simulation.stop(0);
-            for record in records.values().chain(records.values()) {
-                let record = bifrost_record::AuthorityRecord::clone(record);
-                let _ = simulation.call(REVIEWER, |peer| peer.submit_authority_record(record));
-            }
-        }
-        simulation.heal();
-        if !is_owner_absent {
-            wait_until_queued(&mut simulation, seconds(600), &[0], &[&fix]);
-        }
-        reject_edit(&mut simulation, &fix);
-        if is_owner_absent {
-            simulation.start(0);
-            simulation.run_for(seconds(60));
-        }
-        undo_command(&mut simulation, RevocationCommand::Demotion);
+    for (is_owner_absent, clock_offset_ms) in [(false, 0), (false, 3_600_000), (true, 0)] {
+        let (mut simulation, fix) = undo_removal_after_rejection(is_owner_absent, clock_offset_ms);
         assert!(is_owner_absent || !was_shown(&simulation, &fix));
         assert!(simulation.is_converged());
         assert_eq!(get_title(&simulation, 3, 0), "Video 0");
