@@ -83,3 +83,41 @@ fn convert_store_error(error: StoreError) -> io::Error {
     tracing::warn!(%error, "an export failed");
     io::Error::other(error)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use bifrost_node::{Node, NodeConfig};
+
+    use super::*;
+    use crate::listed_ids::ListedIds;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: an export continues after a loss of data")]
+    async fn export_that_overlaps_a_loss_of_data_is_aborted() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        bifrost_node::init(path, "Test").unwrap();
+        let mut config = NodeConfig::new(path, "127.0.0.1:0".parse().unwrap());
+        config.enable_port_mapping = false;
+        let node = Node::start(config).unwrap();
+        let state = ApiState::new(node.get_handle(), String::new(), ListedIds::load(path));
+        let query = Query(ExportQuery {
+            format: Format::default(),
+        });
+        let response = export_catalog(State(state), query, Readable { is_local: false }).await;
+        let body = response.into_response().into_body();
+        // This file claims that the index lacks frames, so the store rebuilds it and reports a loss.
+        std::fs::write(path.join("store/unreadable-1"), []).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while node.get_handle().get_loss_sequence() == 0 {
+            assert!(Instant::now() < deadline, "the store reports no loss");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert!(
+            axum::body::to_bytes(body, usize::MAX).await.is_err(),
+            "known issue: an export continues after a loss of data"
+        );
+    }
+}

@@ -72,20 +72,48 @@ fn running_peer_that_loses_restorations_revokes_the_spam_again() {
     assert_spam_is_revoked(&mut simulation);
 }
 
-#[test]
-fn peer_that_starts_without_its_restorations_revokes_the_spam_again() {
+/// Starts the damaged peer after it has lost its restorations and `lost_keys` of its sync table.
+fn start_without_restorations(lost_keys: &[&[u8]]) -> Simulation {
     let mut simulation = start_members();
     let snapshot = roll_back_spam(&mut simulation);
     let mut store = simulation.get_store(DAMAGED_PEER).clone();
-    let table = Table::Authority;
-    let role_records = store.list_metadata(table, &[], 100).unwrap();
+    let role_records = store.list_metadata(Table::Authority, &[], 100).unwrap();
     simulation.restore(DAMAGED_PEER, &snapshot);
-    for (key, value) in role_records {
-        let value = Some(value);
+    let kept = (role_records.into_iter()).map(|(key, value)| (Table::Authority, key, Some(value)));
+    let lost = lost_keys
+        .iter()
+        .map(|key| (Table::Sync, key.to_vec(), None));
+    for (table, key, value) in kept.chain(lost) {
         let sequence = store.write(Write::Metadata { table, key, value });
         store.commit(sequence);
     }
     simulation.configure(DAMAGED_PEER, |config, _| config.sync.disk_marker = Some(20));
     simulation.start(DAMAGED_PEER);
-    assert_spam_is_revoked(&mut simulation);
+    simulation
+}
+
+#[test]
+fn peer_that_starts_without_its_restorations_revokes_the_spam_again() {
+    assert_spam_is_revoked(&mut start_without_restorations(&[]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost marker hides a loss of frames")]
+fn peer_that_lost_its_stored_marker_too_counts_as_restored() {
+    let simulation = start_without_restorations(&[b"disk_marker"]);
+    assert!(
+        simulation.get_peer(DAMAGED_PEER).get_sync_progress().disk == DiskState::Replaced,
+        "known issue: a lost marker hides a loss of frames"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost marker leaves revoked spam")]
+fn peer_that_lost_its_stored_marker_too_revokes_the_spam_again() {
+    let mut simulation = start_without_restorations(&[b"disk_marker"]);
+    simulation.run_for(seconds(600));
+    assert!(
+        simulation.is_converged(),
+        "known issue: a lost marker leaves revoked spam"
+    );
 }

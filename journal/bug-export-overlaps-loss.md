@@ -1,0 +1,11 @@
+# Open: an export that overlaps a loss of frames has older versions
+
+**Found by.** A model that tested the fixes of storage.
+
+**Symptom.** After damage to the log and the index during a slow export, the peer became `syncing`, but the export completed with earlier versions of 10 videos.
+
+**Cause.** The API compares the store's loss sequence only until a reply's headers, and an export reads its pages afterwards.
+
+**Fix.** Open; none was tried, for lack of time. Each page, and the end of the stream, should compare it too.
+
+**Test.** Expected to fail: `export_that_overlaps_a_loss_of_data_is_aborted`. It makes the store report a loss, without damage.
