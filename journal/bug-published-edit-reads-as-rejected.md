@@ -8,8 +8,7 @@
 **Cause.** A rejection decided the outcome whenever the text lacked the change.
 
 **Fix.** The outcome is `changed` if the winner descends from a valid attempt. `review` still has the decision.
-A tester found that it stays `rejected` if the author's peer lacks a version in between, as after an absence. That is open, and no fix was tried: the
-examination would have to fetch the ancestors of a rejected edit, because an unknown descent is also that of every ordinary rejection.
+A tester found that it stayed `rejected` if the author's peer lacked a version in between, as after an absence. The examination now fetches those versions,
+and records the attempt as applied.
 
-**Test.** `rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor`. Expected to fail:
-`rejected_edit_that_the_winner_builds_on_is_changed_during_an_absence`.
+**Test.** `rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor`, `rejected_edit_that_the_winner_builds_on_is_changed_during_an_absence`.

@@ -133,6 +133,9 @@ impl Examiner<'_> {
                         _ => State::Revoked,
                     }
                 }
+                (Some(State::Rejected), Some(transition)) => {
+                    self.resolve_rejected_state(own, is_fork, transition)?
+                }
                 (Some(state), _) => state,
                 (None, Some(transition)) => {
                     self.resolve_state(own, &edits[index + 1..], transition)?
@@ -194,6 +197,45 @@ impl Examiner<'_> {
         }
         examination.plan = transition.rebase.into_plan();
         Ok(examination)
+    }
+
+    /// Returns the state of the rejected `own`, which is applied if the winner descends from a valid attempt.
+    fn resolve_rejected_state(
+        &self,
+        own: &OwnEdit,
+        is_fork: bool,
+        transition: &mut Transition<'_>,
+    ) -> Result<State, ExaminationError> {
+        let mut gap = None;
+        for rank in own.list_valid_attempts(self.reader, self.roles) {
+            let is_witness =
+                matches!(own.entry.state, State::Applied { witness, .. } if witness == rank);
+            match transition
+                .ancestry
+                .find_ancestor(&rank, |node| node.rank == rank)
+            {
+                Descent::NotFound => continue,
+                Descent::Unknown(child)
+                    if !is_witness || Some(rank) > transition.common_ancestor =>
+                {
+                    gap = Some((child, rank));
+                    continue;
+                }
+                _ => {}
+            }
+            return Ok(State::Applied {
+                witness: rank,
+                is_concurrent: false,
+            });
+        }
+        // Without a fork, the last examination has seen all below the gap.
+        match gap.filter(|(child, _)| is_fork && self.fetched.can_fetch_parent(child)) {
+            Some((child, rank)) => Err(ExaminationError::MissingAncestors {
+                child: Box::new(child),
+                min_rank: Box::new(rank),
+            }),
+            None => Ok(State::Rejected),
+        }
     }
 
     /// Returns `state`, unless `own` waits for an endorsement that nothing requests any more.

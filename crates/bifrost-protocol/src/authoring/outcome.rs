@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit, VideoKey};
+use bifrost_record::{Authority, EditId, PeerId, Rank, RoleTable, VerifiedEdit, VideoKey};
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory};
@@ -117,7 +117,8 @@ impl OutcomeReader {
             _ if is_included && reapplied_as.is_some() => Outcome::Reapplied,
             _ if is_included => Outcome::Included,
             State::Rejected
-                if winner.is_some_and(|winner| self.is_published_below(&own, winner)) =>
+                if winner
+                    .is_some_and(|winner| self.is_published_below(&own, winner, examined_rank)) =>
             {
                 Outcome::Changed
             }
@@ -174,19 +175,28 @@ impl OutcomeReader {
         }))
     }
 
-    /// Returns whether `winner` descends from a valid attempt of `own`, which no rejection takes back.
-    fn is_published_below(&self, own: &OwnEdit, winner: &VerifiedEdit) -> bool {
+    /// Returns whether `winner` descends from a valid attempt of `own`.
+    fn is_published_below(
+        &self,
+        own: &OwnEdit,
+        winner: &VerifiedEdit,
+        examined_rank: Option<Rank>,
+    ) -> bool {
         let fetched = FetchedHistory::default();
         let mut ancestry = Ancestry::new(&*self.reader, &fetched, winner.into());
-        (own.get_complete_reapplications()
-            .iter()
-            .chain([&own.edit.id()]))
-        .filter_map(|id| self.reader.get_edit(id).ok()?)
-        .filter(|attempt| self.roles.check_edit(attempt).is_valid_if_stored())
-        .any(|attempt| {
-            let descent =
-                ancestry.find_ancestor(attempt.rank(), |node| node.rank == *attempt.rank());
-            matches!(descent, Descent::Found(_))
+        let mut is_ancestor = |rank: Rank| {
+            matches!(
+                ancestry.find_ancestor(&rank, |node| node.rank == rank),
+                Descent::Found(_)
+            )
+        };
+        (own.list_valid_attempts(&*self.reader, &self.roles)
+            .into_iter())
+        .any(|rank| {
+            // The examination may have fetched versions that the store lacks.
+            let is_witness =
+                matches!(own.entry.state, State::Applied { witness, .. } if witness == rank);
+            is_ancestor(rank) || is_witness && examined_rank.is_some_and(&mut is_ancestor)
         })
     }
 

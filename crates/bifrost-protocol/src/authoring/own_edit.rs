@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bifrost_record::{
-    Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_addition_removed,
+    Body, EditHeaders, EditId, Rank, RoleTable, Validity, VerifiedEdit, is_addition_removed,
     is_change_included, is_change_redundant, is_protection_missing, merge_bodies,
 };
 
@@ -102,6 +102,18 @@ impl OwnEdit {
             .get(self.merge_record.incomplete_count..))
         .filter(|_| !self.is_merge_outdated)
         .unwrap_or_default()
+    }
+
+    /// Lists the ranks of the valid edits that have the whole change. No rejection takes one back.
+    pub fn list_valid_attempts(&self, reader: &dyn StoreReader, roles: &RoleTable) -> Vec<Rank> {
+        (self
+            .get_complete_reapplications()
+            .iter()
+            .chain([&self.edit.id()]))
+        .filter_map(|id| reader.get_edit(id).ok()?)
+        .filter(|attempt| roles.check_edit(attempt).is_valid_if_stored())
+        .map(|attempt| *attempt.rank())
+        .collect()
     }
 
     /// Returns the write that records a merge which left out what `undoing_ids` undid.

@@ -170,7 +170,6 @@ fn rejected_edit_that_the_winner_builds_on_is_changed_by_a_successor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a published edit reads as rejected below a gap")]
 fn rejected_edit_that_the_winner_builds_on_is_changed_during_an_absence() {
     let (mut simulation, edit) = publish_rejected_edit();
     simulation.stop(2);
@@ -183,11 +182,9 @@ fn rejected_edit_that_the_winner_builds_on_is_changed_during_an_absence() {
     simulation.run_for(seconds(120));
     simulation.start(2);
     simulation.run_for(seconds(60));
-    assert_eq!(
-        get_outcome(&simulation, &edit),
-        Outcome::Changed,
-        "known issue: a published edit reads as rejected below a gap"
-    );
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed,);
+    set_title(&mut simulation, 3, "Later");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
 
 #[test]
