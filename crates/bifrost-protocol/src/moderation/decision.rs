@@ -8,7 +8,7 @@ use bifrost_record::{
     encode, format_acceptance_summary, merge_edit, remove_undone_changes,
 };
 
-use super::enforcement::enforce_stored_rejection;
+use super::enforcement::{enforce_stored_rejection, record_rejection_arrival};
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
@@ -277,6 +277,8 @@ impl Moderation {
             if decision.accepted_as.is_none() {
                 self.schedule_enforcement(context, edit.key());
             }
+        } else if decision.accepted_as.is_none() {
+            record_rejection_arrival(context, &id);
         }
         Ok(())
     }

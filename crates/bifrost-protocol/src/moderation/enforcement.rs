@@ -8,11 +8,11 @@
 use std::time::Duration;
 
 use bifrost_record::{
-    Authority, AuthorityRecord, EndorsementKind, RevocationCommand, RevocationStatus, RoleTable,
-    Validity, VerifiedEdit, VideoKey, decode, encode,
+    Authority, AuthorityRecord, EditId, EndorsementKind, RevocationCommand, RevocationStatus,
+    RoleTable, Validity, VerifiedEdit, VideoKey, decode, encode,
 };
 
-use super::{ENFORCEMENT_PREFIX, Moderation, ModerationTimer};
+use super::{ENFORCEMENT_PREFIX, Moderation, ModerationTimer, REJECTION_ARRIVAL_PREFIX};
 use crate::Context;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::events::PeerEvent;
@@ -41,7 +41,7 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
         // Only the owner revokes a fix, and no moderator may make it revoke one that was always valid.
         return context.peer_id() == roles.get_owner()
             && context.is_rejected(winner)
-            && (roles.check_edit(winner) == Validity::Revoked || was_reinstated(roles, winner));
+            && (roles.check_edit(winner) == Validity::Revoked || was_reinstated(context, winner));
     }
     // Only the rejecting moderator revokes a member's edit, so that its rollback covers that too.
     // The owner takes over the rejections that its removal has kept.
@@ -59,8 +59,37 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
         )
 }
 
-/// Returns whether `fix` is dated before the undo of a revocation that had sent it to review.
-fn was_reinstated(roles: &RoleTable, fix: &VerifiedEdit) -> bool {
+fn make_arrival_key(id: &EditId) -> Vec<u8> {
+    make_review_key(REJECTION_ARRIVAL_PREFIX, &id.0)
+}
+
+fn read_rejection_arrival(context: &Context, id: &EditId) -> Option<u64> {
+    let value = (context.reader).get_metadata(Table::Review, &make_arrival_key(id));
+    decode(&value.ok()??).ok()
+}
+
+/// Records at the owner's peer that the edit `id`, which it lacks, exists by now, whatever its date.
+pub(super) fn record_rejection_arrival(context: &mut Context, id: &EditId) {
+    if context.peer_id() == context.roles.get_owner()
+        && read_rejection_arrival(context, id).is_none()
+    {
+        let value = encode(&context.unix_ms);
+        context.write_metadata(Table::Review, &make_arrival_key(id), Some(value));
+    }
+}
+
+pub(super) fn remove_rejection_arrival(context: &mut Context, id: &EditId) {
+    if read_rejection_arrival(context, id).is_some() {
+        context.write_metadata(Table::Review, &make_arrival_key(id), None);
+    }
+}
+
+/// Returns whether the date of `fix`, or the arrival of its rejection, precedes the undo of a
+/// revocation that had sent it to review.
+fn was_reinstated(context: &Context, fix: &VerifiedEdit) -> bool {
+    let roles = &context.roles;
+    let arrival_ms = read_rejection_arrival(context, &fix.get_change_id());
+    let signed_by_ms = fix.rank().timestamp_ms.min(arrival_ms.unwrap_or(u64::MAX));
     let undos = roles
         .get_records()
         .values()
@@ -70,7 +99,7 @@ fn was_reinstated(roles: &RoleTable, fix: &VerifiedEdit) -> bool {
         });
     undos
         .filter(|undo| undo.issuer == roles.get_owner() && undo.until_ms.is_none())
-        .filter(|undo| fix.rank().timestamp_ms <= undo.timestamp_ms)
+        .filter(|undo| signed_by_ms <= undo.timestamp_ms)
         .filter_map(|undo| roles.get_revocation(&undo.revocation))
         .any(|status| {
             let revocation = status.revocation;

@@ -19,6 +19,7 @@
 //! | `13`, list entry | the id and the endorsement of a stored edit that a revoked list omits |
 //! | `14` | the lead of this peer's clock over its neighbors' |
 //! | `15`, edit id | the time at which this guest's pending edit was outranked without a decision |
+//! | `16`, edit id | the time at which the owner's peer received its rejection, without holding the edit |
 
 mod decision;
 mod decision_polling;
@@ -55,6 +56,7 @@ const ACCEPTANCE_PREFIX: u8 = 10;
 const ENFORCEMENT_PREFIX: u8 = 12;
 const OMISSION_PREFIX: u8 = 13;
 const OUTRANKED_PREFIX: u8 = 15;
+const REJECTION_ARRIVAL_PREFIX: u8 = 16;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bifrost_record::{EditId, Signed, decode, encode};
 
+use super::enforcement::remove_rejection_arrival;
 use super::{ACCEPTANCE_PREFIX, MAX_OFFER_COUNT, Moderation, ModerationTimer, REJECTION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
@@ -290,6 +291,7 @@ impl Moderation {
         if let Some((_, id)) = evicted.flatten() {
             context.write_metadata(Table::Review, &make_key(&id), None);
             if context.reader.get_edit(&id) == Ok(None) {
+                remove_rejection_arrival(context, &id);
                 context.write_metadata(
                     Table::Review,
                     &make_review_key(DECISION_PREFIX, &id.0),

@@ -1,6 +1,6 @@
 //! Tests of the moderation bugs that are still open. Each is expected to fail.
 
-use super::rejected_edits::undo_removal_after_rejection;
+use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
 use super::rollback_period::roll_back_unreceived_edit;
 use super::supplements::{roll_back_unreceived_endorsement, start_absent_peers};
 use super::unblocks::unblock_on_both_sides;
@@ -42,8 +42,8 @@ fn unblock_outranks_60_unknown_unblocks_under_a_fast_clock() {
 
 #[test]
 #[should_panic(expected = "known issue: an undo publishes a future-dated rejected fix")]
-fn undo_of_a_removal_does_not_publish_a_future_dated_rejected_fix_that_the_owner_lacked() {
-    let (simulation, _) = undo_removal_after_rejection(true, 3_600_000);
+fn undo_of_a_removal_does_not_publish_a_future_dated_fix_whose_rejection_the_owner_lacked() {
+    let (simulation, _) = undo_removal_after_rejection(OwnerState::LacksRejection, 3_600_000);
     assert_eq!(
         get_title(&simulation, 3, 0),
         "Video 0",

@@ -55,11 +55,20 @@ fn undo_of_a_guests_block_never_shows_its_rejected_edit() {
     assert!(!was_shown(&simulation, &edit));
 }
 
+/// What the owner's peer has received when it signs the undo.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OwnerState {
+    HasFix,
+    LacksFix,
+    LacksRejection,
+}
+
 /// The owner undoes the removal of a moderator whose fix was in flight, and has been rejected.
 pub(super) fn undo_removal_after_rejection(
-    is_owner_absent: bool,
+    owner_state: OwnerState,
     clock_offset_ms: i64,
 ) -> (Simulation, VerifiedEdit) {
+    let is_owner_absent = owner_state != OwnerState::HasFix;
     let mut simulation = start_without_owner();
     simulation.set_clock_offset(MODERATOR, clock_offset_ms);
     let fix = submit_fix(&mut simulation, MODERATOR, 0, "Rejected", true);
@@ -82,18 +91,29 @@ pub(super) fn undo_removal_after_rejection(
     }
     reject_edit(&mut simulation, &fix);
     if is_owner_absent {
+        if owner_state == OwnerState::LacksRejection {
+            simulation.partition(&[vec![0], (1..=GUEST).collect()]);
+        }
         simulation.start(0);
         simulation.run_for(seconds(60));
     }
     undo_command(&mut simulation, RevocationCommand::Demotion);
+    simulation.heal();
+    simulation.run_for(seconds(300));
     (simulation, fix)
 }
 
 #[test]
 fn undo_of_a_removal_does_not_publish_a_rejected_fix() {
-    for (is_owner_absent, clock_offset_ms) in [(false, 0), (false, 3_600_000), (true, 0)] {
-        let (mut simulation, fix) = undo_removal_after_rejection(is_owner_absent, clock_offset_ms);
-        assert!(is_owner_absent || !was_shown(&simulation, &fix));
+    for (owner_state, clock_offset_ms) in [
+        (OwnerState::HasFix, 0),
+        (OwnerState::HasFix, 3_600_000),
+        (OwnerState::LacksFix, 0),
+        (OwnerState::LacksFix, 3_600_000),
+        (OwnerState::LacksRejection, 0),
+    ] {
+        let (mut simulation, fix) = undo_removal_after_rejection(owner_state, clock_offset_ms);
+        assert!(owner_state != OwnerState::HasFix || !was_shown(&simulation, &fix));
         assert!(simulation.is_converged());
         assert_eq!(get_title(&simulation, 3, 0), "Video 0");
         let fix = submit_fix(&mut simulation, MODERATOR, 0, "Later", true);
