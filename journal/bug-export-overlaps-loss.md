@@ -1,4 +1,4 @@
-# Open: an export that overlaps a loss of frames has older versions
+# An export that overlapped a loss of frames had older versions
 
 **Found by.** A model that tested the fixes of storage.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The API compares the store's loss sequence only until a reply's headers, and an export reads its pages afterwards.
 
-**Fix.** Open; none was tried, for lack of time. Each page, and the end of the stream, should compare it too.
+**Fix.** Each page, and the end of the stream, compare it too, and abort the connection.
 
-**Test.** Expected to fail: `export_that_overlaps_a_loss_of_data_is_aborted`. It makes the store report a loss, without damage.
+**Test.** `export_that_overlaps_a_loss_of_data_is_aborted`. It makes the store report a loss, without damage.

@@ -1,4 +1,4 @@
-# Open: damage to the first block of the log hides a loss of frames
+# Damage to the first block of the log hid a loss of frames
 
 **Found by.** A model that tested the fixes of storage.
 
@@ -8,6 +8,6 @@ restoration leaves revoked spam for good.
 **Cause.** The stored marker is in that block. A catalog without one passes for a store from before markers, although the file `loss` exists. A recovery that stamps or an unreadable
 marker start does not repeat the revalidations.
 
-**Fix.** Open; none was tried, for lack of time. A missing marker beside `loss` should count as restored, and every recovery should repeat the revalidations.
+**Fix.** A missing marker beside `loss` counts as restored, and every recovery repeats the revalidations.
 
-**Test.** Expected to fail: `peer_that_lost_its_stored_marker_too_counts_as_restored` and `peer_that_lost_its_stored_marker_too_revokes_the_spam_again`.
+**Test.** `peer_that_lost_its_stored_marker_too_counts_as_restored` and `peer_that_lost_its_stored_marker_too_revokes_the_spam_again`.

@@ -112,6 +112,7 @@ impl Node {
         // The history budget applies from the start. An archive overrides this within the same group.
         store.store.write(Write::SetArchive(false));
         config.protocol.sync.disk_marker = bifrost_store::read_disk_marker(&store_directory);
+        config.protocol.sync.has_lost_frames = bifrost_store::has_lost_frames(&store_directory);
 
         let address = config.listen_address;
         let mut transport = Transport::bind(bifrost_transport::Config {

@@ -138,6 +138,8 @@ pub struct SyncConfig {
     pub disk_marker: Option<u64>,
     /// Whether the identity has never run before, so that an empty store is no lost one.
     pub is_new_identity: bool,
+    /// Whether the store has ever lost frames, so that a missing stored marker may be among them.
+    pub has_lost_frames: bool,
 }
 
 impl Default for SyncConfig {
@@ -149,6 +151,7 @@ impl Default for SyncConfig {
             download_bytes_per_second: None,
             disk_marker: None,
             is_new_identity: false,
+            has_lost_frames: false,
         }
     }
 }

@@ -43,6 +43,11 @@ pub fn read_disk_marker(directory: &Path) -> Option<u64> {
     Some(read_original_change_time(directory)?.wrapping_add(offset))
 }
 
+/// Returns whether the store in `directory` has ever found frames missing.
+pub fn has_lost_frames(directory: &Path) -> bool {
+    directory.join(LOSS_FILE_NAME).exists()
+}
+
 /// Changes the disk marker, because the store may no longer know a version that it has shown.
 pub(crate) fn record_data_loss(directory: &Path) -> io::Result<()> {
     write_copies(directory, LOSS_FILE_NAME, &rand::random::<u64>())

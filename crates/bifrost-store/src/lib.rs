@@ -50,7 +50,7 @@ use bifrost_record::CommunityId;
 
 pub use catalog_reader::{CatalogReader, CatalogSummary, RemovalPage, StoreMetrics, StoredEdit};
 pub use disk_limit::DiskUsage;
-pub use disk_marker::{read_disk_marker, rotate_sentinel};
+pub use disk_marker::{has_lost_frames, read_disk_marker, rotate_sentinel};
 pub use error::{FlushError, OpenError};
 pub use id_prefix::{IdPrefix, InvalidIdPrefix};
 pub use search::{

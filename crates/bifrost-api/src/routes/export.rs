@@ -37,7 +37,7 @@ struct ExportQuery {
     format: Format,
 }
 
-/// A failed read aborts the connection, so that the client cannot take a part for the whole.
+/// A failed read or a loss of data aborts the connection, so that the client cannot take a part for the whole.
 async fn export_catalog(
     State(state): State<ApiState>,
     Query(ExportQuery { format }): Query<ExportQuery>,
@@ -59,6 +59,16 @@ async fn export_catalog(
         })
     };
     let pages = (key_lists.try_flatten().map_ok(read_rows)).try_buffered(CONCURRENT_PAGE_COUNT);
+    let loss_sequence = state.get_node().get_loss_sequence();
+    // The empty last page covers the listing of keys that ended the stream.
+    let pages = pages
+        .chain(stream::iter([Ok(Vec::new())]))
+        .map(
+            move |page| match state.get_node().get_loss_sequence() == loss_sequence {
+                true => page,
+                false => Err(io::Error::other("the store lost data during the export")),
+            },
+        );
     let preamble = stream::iter([io::Result::Ok(format.get_preamble().as_bytes().to_vec())]);
     let content_type = [(header::CONTENT_TYPE, format.get_content_type())];
     (content_type, Body::from_stream(preamble.chain(pages)))
@@ -94,7 +104,6 @@ mod tests {
     use crate::listed_ids::ListedIds;
 
     #[tokio::test]
-    #[should_panic(expected = "known issue: an export continues after a loss of data")]
     async fn export_that_overlaps_a_loss_of_data_is_aborted() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
@@ -117,7 +126,7 @@ mod tests {
         }
         assert!(
             axum::body::to_bytes(body, usize::MAX).await.is_err(),
-            "known issue: an export continues after a loss of data"
+            "an export continues after a loss of data"
         );
     }
 }

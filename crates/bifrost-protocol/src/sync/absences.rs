@@ -17,6 +17,8 @@ use crate::{Context, LinkId};
 const MAX_PAGE_COUNT: usize = 1024;
 /// Limit on the absences that one start with an intact disk stores, because none can be verified.
 const MAX_UNCONFIRMED_COUNT: usize = 1 << 16;
+/// Limit on the revocations that restart the listings of one process, so that a recovery ends.
+const MAX_RESTART_COUNT: usize = 4;
 
 const EPOCHS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
 const READY_EPOCH_KEY: &[u8] = b"ready_epoch";
@@ -26,12 +28,17 @@ pub(super) struct AbsenceRecovery {
     /// The highest epoch under which the peer has been ready on this store.
     ready_epoch: u64,
     stored_count: usize,
+    /// The epoch at the last role change, and how often a higher one has restarted the listings.
+    epoch: u64,
+    restart_count: usize,
 }
 
 /// The progress of the listing on one link. It continues across pulls.
 pub(super) struct AbsenceListing {
     next_key: Option<VideoKey>,
     page_count: usize,
+    /// Whether another pass follows, because this one began under a lower epoch.
+    is_outdated: bool,
 }
 
 impl Default for AbsenceListing {
@@ -39,6 +46,7 @@ impl Default for AbsenceListing {
         Self {
             next_key: Some(VideoKey(0)),
             page_count: 0,
+            is_outdated: false,
         }
     }
 }
@@ -55,6 +63,31 @@ impl Synchronizer {
             self.absence_recovery.ready_epoch = epoch;
             EPOCHS.write_value(context, READY_EPOCH_KEY, &epoch);
         }
+    }
+
+    /// Lists the absences again if a revocation arrives during the recovery from a disk loss.
+    pub(super) fn restart_absence_listings(&mut self, context: &Context) {
+        let (recovery, epoch) = (&mut self.absence_recovery, context.roles.get_epoch());
+        if std::mem::replace(&mut recovery.epoch, epoch) >= epoch
+            || context.status.disk != DiskState::Replaced
+            || recovery.restart_count == MAX_RESTART_COUNT
+        {
+            return;
+        }
+        let (partners, mut has_restarted) = (self.list_sync_partners(), false);
+        for (link, state) in &mut self.links {
+            let listing = &mut state.absences;
+            if context.is_member_link(*link)
+                && (listing.page_count > 0 || partners.contains(&state.peer))
+            {
+                listing.is_outdated = listing.page_count > 0 && listing.next_key.is_some();
+                listing.next_key.get_or_insert(VideoKey(0));
+                state.schedule.is_pull_due = true;
+                self.readiness.remove_partner(&state.peer);
+                has_restarted = true;
+            }
+        }
+        self.absence_recovery.restart_count += usize::from(has_restarted);
     }
 
     /// Returns whether this peer may have shown a description that a revocation has since removed,
@@ -108,8 +141,8 @@ impl Synchronizer {
             {
                 let listing = &mut state.absences;
                 listing.page_count += 1;
-                listing.next_key = page
-                    .next_key
+                listing.next_key = (page.next_key)
+                    .or_else(|| std::mem::take(&mut listing.is_outdated).then_some(VideoKey(0)))
                     .filter(|_| listing.page_count < MAX_PAGE_COUNT);
                 pull.justified_bytes += payload.len();
             }

@@ -84,9 +84,10 @@ impl Synchronizer {
         };
         let value = context.reader.get_metadata(Table::Sync, MARKER_KEY);
         self.has_run_on_store = value != Ok(None);
-        if value.is_err() {
+        if value.is_err() || value == Ok(None) && context.config.sync.has_lost_frames {
             context.status.disk = DiskState::Replaced;
-            return;
+            context.push_event(PeerEvent::OutboxDamaged);
+            return context.repeat_revalidations();
         }
         let stored_marker: Option<u64> = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
         context.status.disk = match stored_marker {
@@ -121,7 +122,6 @@ impl Synchronizer {
                 tracing::warn!("the store has lost data, so it counts as restored");
                 context.emit(crate::Event::Syncing);
             }
-            context.repeat_revalidations();
             self.begin_recovery(context);
         }
     }
@@ -133,6 +133,7 @@ impl Synchronizer {
             self.write_disk_marker(context, marker ^ 1);
         }
         context.push_event(PeerEvent::OutboxDamaged);
+        context.repeat_revalidations();
         (self.extended_sync_started_at, self.observing_since) = (None, None);
         self.streamed_at = None;
         self.restart_syncing(context);

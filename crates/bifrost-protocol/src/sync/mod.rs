@@ -230,6 +230,7 @@ impl Component for Synchronizer {
             PeerEvent::LinkClosed(link) => self.remove_sync_link(context, link),
             PeerEvent::RolesChanged => {
                 self.update_ready_epoch(context);
+                self.restart_absence_listings(context);
                 self.start_backfill(context);
                 for link in self.links.keys().copied().collect::<Vec<_>>() {
                     self.retry_refused_edits(context, link);

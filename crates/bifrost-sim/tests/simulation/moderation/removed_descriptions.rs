@@ -128,3 +128,35 @@ fn description_after_an_undetected_restore_has_a_higher_version_than_the_removed
         assert!(edit.version() > spam.version());
     }
 }
+
+#[test]
+fn wiped_peer_takes_the_generation_of_a_description_that_is_removed_while_it_syncs() {
+    use bifrost_protocol::store::StoreReader;
+
+    use crate::sync::{sign_successors, write_winners};
+
+    let mut config = SimulationConfig::with_members(1, 6).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    let roll_back = |simulation: &mut Simulation, index, spam: &[_], holders: &[usize]| {
+        (holders.iter()).for_each(|holder| write_winners(simulation, *holder, spam));
+        let request = make_rollback(Target::Key(simulation.get_peer_id(index)), true);
+        start_rollback(simulation, &request).unwrap();
+    };
+    let earlier_spam = sign_successors(&simulation, 5, 0, 8..9);
+    let spam = sign_successors(&simulation, VANDAL, 0, 7..8);
+    simulation.stop(5);
+    simulation.stop(VANDAL);
+    roll_back(&mut simulation, 5, &earlier_spam, &[0]);
+    simulation.run_for(seconds(30));
+    write_winners(&simulation, WIPED_MEMBER, &spam);
+    simulation.wipe(WIPED_MEMBER);
+    simulation.start(WIPED_MEMBER);
+    // Its first pulls and listings end before its neighbors have the spam.
+    simulation.run_for(seconds(2));
+    roll_back(&mut simulation, VANDAL, &spam, &[0, 3, 4]);
+    assert!(!simulation.is_ready(WIPED_MEMBER));
+    simulation.wait_until_ready();
+    let version = (simulation.get_store(WIPED_MEMBER)).get_winner_version(spam[0].key());
+    assert_eq!(version.unwrap().generation, 1);
+}
