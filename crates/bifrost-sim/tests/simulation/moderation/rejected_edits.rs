@@ -98,8 +98,10 @@ pub(super) fn undo_removal_after_rejection(
         simulation.run_for(seconds(60));
     }
     undo_command(&mut simulation, RevocationCommand::Demotion);
-    simulation.heal();
-    simulation.run_for(seconds(300));
+    if owner_state == OwnerState::LacksRejection {
+        simulation.heal();
+        simulation.run_for(seconds(300));
+    }
     (simulation, fix)
 }
 
