@@ -1,4 +1,4 @@
-# A resolution repeats an undo that was itself undone
+# A resolution repeated an undo that was itself undone
 
 **Found by.** A model that tested random resolutions on real processes.
 
@@ -7,6 +7,7 @@ conflicting words with the original text instead of the change. The third edit s
 
 **Cause.** `keep_own_correction` repeats each later own edit that the current text seems to have, also if the end of its branch lacks it.
 
-**Fix.** None was tried, for lack of time. The check of the branch's last versions in `keep_successors` should apply there too.
+**Fix.** If the result has a successor's change that the end of the branch has reversed, the field is ambiguous, and the user must pass it. Skipping every
+correction that the end lacks would instead publish a typo over its merged correction, if a further one had lost.
 
-**Test.** `resolution_has_a_change_that_was_undone_and_made_again` is expected to fail.
+**Test.** `resolution_has_a_change_that_was_undone_and_made_again`.

@@ -165,6 +165,10 @@ impl LosingBranch {
                         self.record_undoing_successor(successor, resolution);
                     }
                     result = merge.body;
+                } else if is_included(&current) && is_included(&result) {
+                    // `current` can lack lost text by chance, so `result` may repeat an undone undo.
+                    is_ambiguous |= !tips.iter().any(is_included)
+                        && (tips.iter()).any(|tip| is_change_included(after, before, tip));
                 }
             }
             // An unmerged correction of the same author is a conflict that this user can resolve next.

@@ -27,21 +27,3 @@ fn offline_dismissal_outlasts_a_disk_loss() {
         "known issue: a disk loss undoes an offline dismissal"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a resolution repeats an undo that was itself undone")]
-fn resolution_has_a_change_that_was_undone_and_made_again() {
-    let (base, own) = ("Old film", "Old green film");
-    let mut simulation = super::resolutions::start_with_title(base);
-    let edit = set_title(&mut simulation, AUTHOR, own);
-    set_title(&mut simulation, AUTHOR, base);
-    set_title(&mut simulation, 3, own);
-    set_title(&mut simulation, 6, "Old blue film");
-    extend_branch(&mut simulation, 6, 3);
-    heal_partition(&mut simulation);
-    let resolution = super::resolutions::resolve_conflict(&mut simulation, &edit);
-    assert!(
-        resolution.merge.body.title == own || !resolution.ambiguous_fields.is_empty(),
-        "known issue: a resolution repeats an undo that was itself undone"
-    );
-}

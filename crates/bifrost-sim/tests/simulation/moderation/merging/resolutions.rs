@@ -10,7 +10,7 @@ use super::*;
 const AUTHOR: usize = 2;
 
 /// Resolves the conflict `edit` with the fetched history, as the API does.
-pub(super) fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolution {
+fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolution {
     assert_eq!(get_outcome(simulation, edit), Outcome::Conflict);
     let query = HistoryQuery {
         key: edit.key(),
@@ -32,7 +32,7 @@ pub(super) fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit)
 }
 
 /// Starts a partition in which both sides have the title `base`.
-pub(super) fn start_with_title(base: &str) -> Simulation {
+fn start_with_title(base: &str) -> Simulation {
     let mut simulation = start_partition(8);
     set_title(&mut simulation, 6, base);
     heal_partition(&mut simulation);
@@ -266,5 +266,23 @@ fn resolution_of_a_reverted_rewrite_is_no_mix_of_both_sentences() {
         [base, rewritten, other].contains(&title)
             || resolution.ambiguous_fields.contains(&Field::Title),
         "{title}"
+    );
+}
+
+#[test]
+fn resolution_has_a_change_that_was_undone_and_made_again() {
+    let (base, own) = ("Old film", "Old green film");
+    let mut simulation = start_with_title(base);
+    let edit = set_title(&mut simulation, AUTHOR, own);
+    set_title(&mut simulation, AUTHOR, base);
+    set_title(&mut simulation, 3, own);
+    set_title(&mut simulation, 6, "Old blue film");
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    assert!(
+        resolution.merge.body.title == own || !resolution.ambiguous_fields.is_empty(),
+        "{:?}",
+        resolution.merge.body.title
     );
 }
