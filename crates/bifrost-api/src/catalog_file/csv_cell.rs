@@ -4,7 +4,7 @@
 //! line endings, so a text that this would change is enclosed in apostrophes.
 
 use bifrost_protocol::custody::ImportRow;
-use bifrost_store::CatalogReader;
+use bifrost_record::{EditId, VerifiedEdit};
 
 pub(super) fn encode_text(text: &str) -> String {
     if has_significant_space(text) {
@@ -29,13 +29,13 @@ pub(super) fn decode_text(cell: &str) -> String {
 /// Corrects the texts of `row` that an export has enclosed, and that were edited or saved again since.
 /// Only the exported version shows which apostrophes and carriage returns are text.
 pub(crate) fn decode_edited_cells(
-    catalog: &CatalogReader,
     mut row: ImportRow,
+    read_edit: impl FnOnce(&EditId) -> Option<VerifiedEdit>,
 ) -> Result<ImportRow, String> {
     let is_ambiguous = |text: &String| text.starts_with('\'') || text.contains('\r');
     if let Some(id) = row.base
         && row.synopsis.iter().chain([&row.title]).any(is_ambiguous)
-        && let Ok(Some(base)) = catalog.get_edit(&id)
+        && let Some(base) = read_edit(&id)
     {
         row.title = decode_edited_text("title", row.title, &base.body.title)?;
         row.synopsis = (row.synopsis)

@@ -1,6 +1,6 @@
 //! The file formats of import and export.
 
-mod csv_cell;
+pub(crate) mod csv_cell;
 mod csv_file;
 mod csv_quoting;
 mod fields;
@@ -15,8 +15,6 @@ use bifrost_protocol::custody::ImportRow;
 use bifrost_record::VerifiedEdit;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Deserialize;
-
-pub(crate) use csv_cell::decode_edited_cells;
 
 /// Limit on one row. The largest description, fully escaped, takes 140 KB.
 const MAX_ROW_BYTES: usize = 1 << 20;

@@ -28,7 +28,8 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::removed_videos::fetch_removed_keys;
-use crate::catalog_file::{FileError, FileReader, Format, decode_edited_cells};
+use crate::catalog_file::csv_cell::decode_edited_cells;
+use crate::catalog_file::{FileError, FileReader, Format};
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 use crate::upload::{create_file_problem, spawn_parser, spool_input};
@@ -182,7 +183,7 @@ fn parse_file(
             let video = resolve_alias(catalog, row.video).map_err(|error| error.to_string())?;
             let row = ImportRow { video, ..row };
             match is_csv {
-                true => decode_edited_cells(catalog, row),
+                true => decode_edited_cells(row, |id| catalog.get_edit(id).ok()?),
                 false => Ok(row),
             }
         });
