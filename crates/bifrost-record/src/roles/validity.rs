@@ -195,6 +195,7 @@ impl RoleTable {
         let (number, mask) = (targets.into_iter().flatten())
             .flat_map(|target| self.revocations.list_ids(target))
             .flat_map(|id| self.list_reinstatements(id))
+            .chain(self.list_suspended_reinstatements(&targets))
             .fold((0, 0), |(number, mask), unblock| {
                 (
                     unblock.unblock_number.max(number),

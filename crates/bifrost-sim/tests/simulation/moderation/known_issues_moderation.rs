@@ -3,7 +3,7 @@
 use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
 use super::rollback_period::roll_back_unreceived_edit;
 use super::supplements::{roll_back_unreceived_endorsement, start_absent_peers};
-use super::unblocks::unblock_on_both_sides;
+use super::unblocks::{edit_while_a_block_is_suspended, unblock_on_both_sides};
 use super::*;
 
 #[test]
@@ -48,5 +48,17 @@ fn undo_of_a_removal_does_not_publish_a_future_dated_fix_whose_rejection_the_own
         get_title(&simulation, 3, 0),
         "Video 0",
         "known issue: an undo publishes a future-dated rejected fix"
+    );
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: an undo revokes the edit of a signer that lacked a suspended unblock"
+)]
+fn undo_of_a_moderators_rollback_keeps_the_edits_of_a_wiped_member_that_it_had_blocked() {
+    assert_eq!(
+        edit_while_a_block_is_suspended(1, Simulation::wipe),
+        "Honest",
+        "known issue: an undo revokes the edit of a signer that lacked a suspended unblock"
     );
 }

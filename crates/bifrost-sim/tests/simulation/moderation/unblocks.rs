@@ -197,3 +197,36 @@ fn edit_after_two_unblocks_without_masks_has_the_earlier_encoding_and_is_valid()
     ));
     simulation.wait_until_shown(seconds(30), &edit);
 }
+
+/// Returns the title after the undo of a rollback of moderator 1, which had blocked member 3 before
+/// `unblocker` unblocked it. The member edits between the rollback and the undo, after `prepare_member`.
+pub(super) fn edit_while_a_block_is_suspended(
+    unblocker: usize,
+    prepare_member: fn(&mut Simulation, usize),
+) -> String {
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 2, 4, 0).with_catalog(1));
+    let target = get_target(&simulation, 3);
+    (simulation.call(1, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.run_for(seconds(10));
+    (simulation.call(unblocker, |peer| peer.unblock_target(target, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    let id = roll_back_key(&mut simulation, 1, false);
+    simulation.run_for(seconds(30));
+    prepare_member(&mut simulation, 3);
+    simulation.start(3);
+    simulation.run_for(seconds(60));
+    submit_chain(&mut simulation, 0, &[(3, "Honest")]);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(120));
+    get_title(&simulation, 2, 0)
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_keeps_the_edits_of_a_member_that_it_had_blocked() {
+    for unblocker in [1, 0] {
+        assert_eq!(
+            edit_while_a_block_is_suspended(unblocker, Simulation::stop),
+            "Honest"
+        );
+    }
+}
