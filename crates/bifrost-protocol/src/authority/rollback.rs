@@ -93,6 +93,15 @@ impl Listing {
     }
 }
 
+/// Returns the roles that this peer would have with the draft `records`.
+fn apply_draft(context: &Context, records: Vec<VerifiedAuthority>) -> Arc<RoleTable> {
+    let mut roles = RoleTable::clone(&context.roles);
+    for record in records {
+        roles.insert(record);
+    }
+    Arc::new(roles)
+}
+
 impl AuthorityComponent {
     pub(crate) fn preview_rollback(
         &mut self,
@@ -192,23 +201,13 @@ impl AuthorityComponent {
                 let draft = this.sign_draft_rollback(context, &request, listing);
                 match draft {
                     Ok((listing, records)) if !principals.is_empty() => {
-                        let mut roles = RoleTable::clone(&context.roles);
-                        for record in records {
-                            roles.insert(record);
-                        }
+                        let roles = apply_draft(context, records);
                         let finish: CitationCallback =
                             Box::new(move |this, context, request, listing| {
                                 let draft = this.sign_draft_rollback(context, request, listing);
                                 this.evaluate_draft_rollback(context, draft, limit, finish);
                             });
-                        Self::add_citations(
-                            context,
-                            request,
-                            listing,
-                            Arc::new(roles),
-                            None,
-                            finish,
-                        );
+                        Self::add_citations(context, request, listing, roles, None, finish);
                     }
                     draft => this.evaluate_draft_rollback(context, draft, limit, finish),
                 }
@@ -250,7 +249,15 @@ impl AuthorityComponent {
                     context.push_event(PeerEvent::RemainingEditsNeeded(
                         keys.clone(),
                         Some(exclusion),
-                        Callback::new(move |_: &mut Self, context, ()| {
+                        Callback::new(move |this: &mut Self, context, ()| {
+                            // The period ends at the signing, so it has grown during the lookup.
+                            let roles = match this.sign_rollback(context, &request, &listing, None) {
+                                Ok(records) => apply_draft(context, records),
+                                Err(error) => {
+                                    tracing::warn!(%error, "cannot sign the draft of a rollback again");
+                                    roles
+                                }
+                            };
                             Self::add_citations(
                                 context,
                                 request,

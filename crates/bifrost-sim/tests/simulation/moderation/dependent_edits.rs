@@ -305,3 +305,44 @@ fn edit_is_not_accepted_before_the_queued_edit_that_it_undoes() {
     }
     assert_eq!(get_title(&simulation, 1, 0), "Video 0");
 }
+
+#[test]
+fn edit_of_a_fix_from_the_wait_for_a_paused_neighbor_stays_after_the_rollback() {
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 4, 0).with_catalog(2));
+    for is_protected in [true, false] {
+        submit_fix(&mut simulation, 1, 0, "Fixed", is_protected);
+        simulation.run_for(seconds(2));
+    }
+    submit_edit(&mut simulation, 2, 0, "Earlier");
+    simulation.run_for(seconds(2));
+    simulation.pause(5);
+    let target = bifrost_record::Target::Key(simulation.get_peer_id(1));
+    let request = super::rollback::make_rollback(target, false);
+    simulation.call(0, |peer| {
+        peer.start_rollback(request, |result| assert!(result.is_ok()))
+    });
+    simulation.run_for(seconds(1));
+    submit_fix(&mut simulation, 1, 1, "Fixed", false);
+    simulation.run_for(seconds(1));
+    let edit = submit_edit(&mut simulation, 2, 1, "Honest");
+    simulation.run_for(seconds(1));
+    assert!(simulation.is_showing(0, &edit));
+    assert_eq!(
+        simulation
+            .get_peer(0)
+            .get_roles()
+            .list_revocations()
+            .count(),
+        0
+    );
+    simulation.run_for(seconds(60));
+    assert!(
+        simulation
+            .get_peer(0)
+            .get_roles()
+            .list_revocations()
+            .count()
+            > 0
+    );
+    assert_eq!(get_title(&simulation, 0, 1), "Honest");
+}
