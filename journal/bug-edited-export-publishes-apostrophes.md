@@ -9,5 +9,6 @@ CRLF also changed untouched rows.
 
 **Fix.** The import compares such a cell with the version that the row's `edit_id` names. A text that continues after the closing apostrophe fails its
 row.
+A tester found that the first fix missed texts that start like a formula, and stripped a text's own apostrophes.
 
 **Test.** `edited_export_publishes_no_apostrophe_or_carriage_return_of_its_own`.

@@ -32,7 +32,8 @@ pub(crate) fn decode_edited_cells(
     mut row: ImportRow,
     read_edit: impl FnOnce(&EditId) -> Option<VerifiedEdit>,
 ) -> Result<ImportRow, String> {
-    let is_ambiguous = |text: &String| text.starts_with('\'') || text.contains('\r');
+    let is_ambiguous =
+        |text: &String| text.starts_with('\'') || is_formula(text) || text.contains('\r');
     if let Some(id) = row.base
         && row.synopsis.iter().chain([&row.title]).any(is_ambiguous)
         && let Some(base) = read_edit(&id)
@@ -50,17 +51,22 @@ fn decode_edited_text(name: &str, mut text: String, exported_text: &str) -> Resu
     if !has_significant_space(exported_text) {
         return Ok(text);
     }
-    if !has_significant_space(&text)
-        && let Some(marked_text) = text.strip_prefix('\'')
-    {
-        match marked_text.strip_suffix('\'') {
-            Some(enclosed_text) => text = enclosed_text.to_owned(),
-            None if exported_text.starts_with('\'') => {}
-            None => {
-                return Err(format!(
-                    "the export has enclosed {name} in apostrophes; keep the text between them, or remove both"
-                ));
-            }
+    let count_first = |text: &str| text.len() - text.trim_start_matches('\'').len();
+    let count_last = |text: &str| text.len() - text.trim_end_matches('\'').len();
+    let is_opened = count_first(&text) > count_first(exported_text);
+    // `decode_text` takes the opening apostrophe of a formula for its mark.
+    if !has_significant_space(&text) && (is_opened || is_formula(&text)) {
+        let marked_text = &text[usize::from(is_opened)..];
+        let closing_mark = format!("{}'", &exported_text[exported_text.trim_end().len()..]);
+        let has_inner_mark = marked_text.matches(&closing_mark).count()
+            > exported_text.matches(&closing_mark).count();
+        if count_last(marked_text) > usize::from(!is_opened) * count_last(exported_text.trim_end())
+        {
+            text = marked_text[..marked_text.len() - 1].to_owned();
+        } else if has_inner_mark || is_opened {
+            return Err(format!(
+                "the export has enclosed {name} in apostrophes; keep the text between them, or remove both"
+            ));
         }
     }
     let converted_text = convert_line_endings(&text);

@@ -104,6 +104,10 @@ impl EditBody {
         let (Some(seen_id), Some(parent)) = (seen_id, self.parent) else {
             return Ok(());
         };
+        let seen_edit = state.get_reader().get_edit(&seen_id).ok().flatten();
+        if seen_edit.as_ref().is_some_and(|edit| edit.video() != video) {
+            return Ok(());
+        }
         let is_precondition = match state.get_winner(video).await? {
             Some(winner) if winner.version_id() == seen_id => {
                 self.summary
@@ -112,7 +116,7 @@ impl EditBody {
             }
             Some(winner) => parent != Some(winner.version_id()) && self.is_reply_for(video),
             // An unknown edit can be from another community.
-            None => self.is_reply_for(video) && state.get_reader().get_edit(&seen_id)?.is_some(),
+            None => self.is_reply_for(video) && seen_edit.is_some(),
         };
         if is_precondition {
             self.parent = Some(Some(seen_id));

@@ -69,9 +69,11 @@ impl Synchronizer {
         }
     }
 
-    /// Lists the members to ask for absences, or else the guests; none before the first revocation.
+    /// Lists the ready members to ask for absences, or else the guests; none before the first revocation.
     pub(crate) fn list_absence_sources(&self, context: &Context) -> Vec<LinkId> {
         let mut sources = self.list_version_sources(context);
+        // A neighbor refuses requests during its own catch-up.
+        sources.retain(|link| context.links[link].is_ready());
         let has_member = sources.iter().any(|link| context.is_member_link(*link));
         sources.retain(|link| {
             context.roles.get_epoch() > 0 && context.is_member_link(*link) == has_member

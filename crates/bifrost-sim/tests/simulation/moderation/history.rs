@@ -208,3 +208,21 @@ fn upload_limit_does_not_shorten_a_page_that_compresses_well() {
         version_count
     );
 }
+
+#[test]
+fn syncing_neighbor_is_not_asked_for_absences() {
+    let mut simulation = start_community(SimulationConfig::with_members(6, 5).with_catalog(3000));
+    set_title(&mut simulation, 1, "Spam");
+    let request = make_rollback(Target::Key(simulation.get_peer_id(1)), false);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.stop(4);
+    simulation.wipe(4);
+    simulation.start(4);
+    simulation.set_bandwidth(4, 100_000);
+    simulation.run_for(seconds(15));
+    assert!(!simulation.is_ready(4));
+    let index = simulation.list_neighbors(4)[0];
+    let source_count = simulation.get_peer(index).list_absence_sources().len();
+    assert_eq!(source_count, simulation.list_neighbors(index).len() - 1);
+}

@@ -107,6 +107,21 @@ fn returned_reply_of_a_first_version_overwrites_no_later_edit() {
 }
 
 #[test]
+fn copy_of_a_reply_creates_another_description() {
+    let (peer, video_id) = (TestPeer::start_founder(), "7e".repeat(20));
+    peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+    let (mut reply, path) = (
+        peer.get_json(VIDEO_PATH),
+        format!("/v1/videos/{video_id}?timeout_ms=0"),
+    );
+    reply["video_id"] = json!(video_id);
+    assert_eq!(
+        peer.send_json("PUT", &path, reply).parse_json()["title"],
+        "Tide"
+    );
+}
+
+#[test]
 fn blank_titles_repeated_tags_and_unchanged_forms_make_no_version() {
     let peer = TestPeer::start_founder();
     let import = |title: &str| {

@@ -121,6 +121,20 @@ fn edited_export_publishes_no_apostrophe_or_carriage_return_of_its_own() {
         json!([200, "One.\r\nTwo."])
     );
     assert_eq!(
+        import_changed_export("- One\n", |text| text.replace("\n'", "\n- Two'")),
+        json!([200, "- One\n- Two"])
+    );
+    assert_eq!(
+        import_changed_export("- One\n", |text| text.replace("\n'", "\n' Two")),
+        json!([422, "- One\n"])
+    );
+    assert_eq!(
+        import_changed_export("'Up' or 'Heat'\n", |text| text
+            .replace("''Up", "'Up")
+            .replace("\n'", "")),
+        json!([200, "'Up' or 'Heat'"])
+    );
+    assert_eq!(
         import_changed_export("'One'", |text| text.replace("One", "Two")),
         json!([200, "'Two'"])
     );
