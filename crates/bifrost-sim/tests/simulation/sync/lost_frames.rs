@@ -89,7 +89,7 @@ fn start_without_restorations(lost_keys: &[&[u8]]) -> Simulation {
     }
     simulation.configure(DAMAGED_PEER, |config, _| {
         config.sync.disk_marker = Some(20);
-        config.sync.has_lost_frames = true;
+        config.sync.has_lost_frames = !lost_keys.is_empty();
     });
     simulation.start(DAMAGED_PEER);
     simulation
