@@ -323,6 +323,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a pending copy hides the endorsed version")]
+    fn ancestor_that_is_retained_only_as_a_pending_edit_is_missing() {
+        let mut fixture = Fixture::new(OWNER, ());
+        let edit = fixture.sign_edit(crate::fixture::GUEST, None, "Accepted elsewhere");
+        fixture.context.write(Write::Retain { edit: edit.clone() });
+        fixture.add_winner(OWNER, Some(&edit), "Winner");
+        let ids = list_missing_parents(&*fixture.context.reader, VIDEO.compute_key(), 0, 0);
+        assert!(
+            ids == [edit.id()],
+            "known issue: a pending copy hides the endorsed version"
+        );
+    }
+
+    #[test]
     fn retained_copy_of_a_version_leads_to_no_gap() {
         let mut fixture = Fixture::new(OWNER, ());
         let missing = fixture.sign_edit(OWNER, None, "Before the first watch");
