@@ -109,7 +109,7 @@ impl TextFields {
         }
     }
 
-    fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.title.is_some() && self.tags.is_some() && self.synopsis.is_some()
     }
 
@@ -120,9 +120,10 @@ impl TextFields {
         edit: &VerifiedEdit,
         is_local: bool,
     ) -> ApiResult<Vec<VerifiedEdit>> {
-        match self.is_complete() {
-            true => Ok(Vec::new()),
-            false => fetch_versions(state, edit, is_local).await,
+        match fetch_versions(state, edit, is_local).await {
+            // A whole text needs them only to record the successors that its form has followed.
+            Err(_) if self.is_complete() => Ok(Vec::new()),
+            result => result,
         }
     }
 

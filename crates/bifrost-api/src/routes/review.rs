@@ -130,11 +130,21 @@ async fn accept_edit(
         {
             return Err(SubmitError::AlreadyDescribed(winner.version_id()).into());
         }
-        input.resolution = Some(
-            (fields.resolve_edit(&state, &edit, winner.as_ref(), versions, is_local))
-                .await?
-                .0,
-        );
+        let is_complete = fields.is_complete();
+        let (resolution, conflicts) =
+            (fields.resolve_edit(&state, &edit, winner.as_ref(), versions, is_local)).await?;
+        // Unlike an own resolution, an acceptance is not reopened if that successor is rolled back.
+        if !is_complete
+            && let Some(successor) =
+                (conflicts.iter()).find_map(|conflict| conflict.successors.first())
+        {
+            return Err(CommandError::Conflict(format!(
+                "edit {} has undone a part of edit {id}; choose the whole text on the review page, or pass title, tags and synopsis to the API",
+                successor.id()
+            ))
+            .into());
+        }
+        input.resolution = Some(resolution);
         input.winner_id = body.parent.or(winner.map(|winner| winner.version_id()));
     } else if let Some(parent_id) = edit.parent() {
         input.base = fetch_edit(&state, parent_id, is_local).await?;

@@ -90,6 +90,17 @@ impl Authoring {
         context: &mut Context,
         id: &EditId,
     ) -> Result<(), CommandError> {
+        let change_id = self.close_conflict(context, id)?;
+        context.push_event(PeerEvent::OwnConflictClosed(change_id));
+        Ok(())
+    }
+
+    /// Closes the conflict on this disk only, and returns the id of its entry.
+    fn close_conflict(
+        &mut self,
+        context: &mut Context,
+        id: &EditId,
+    ) -> Result<EditId, CommandError> {
         let entry = (context.reader.get_edit(id)?)
             .map(|edit| Entry::read(&*context.reader, edit.key(), &edit.get_change_id()));
         let entry = (entry.transpose()?.flatten()).ok_or_else(|| {
@@ -104,8 +115,7 @@ impl Authoring {
                     entry.state = State::Closed
                 });
                 self.examine_own_edits(context, entry.key);
-                context.push_event(PeerEvent::OwnConflictClosed(entry.rank.id));
-                Ok(())
+                Ok(entry.rank.id)
             }
             _ => Err(CommandError::Conflict(format!("edit {id} has no conflict"))),
         }

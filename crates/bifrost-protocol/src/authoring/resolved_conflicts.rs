@@ -39,7 +39,10 @@ impl Authoring {
         context: &mut Context,
         mut conflict: ResolvedConflict,
     ) {
-        if self.dismiss_conflict(context, &conflict.id).is_ok() && !conflict.successors.is_empty() {
+        if conflict.successors.is_empty() {
+            let _ = self.dismiss_conflict(context, &conflict.id);
+        } else if self.close_conflict(context, &conflict.id).is_ok() {
+            // Neighbors get no closure, which would end the conflict again once it is reopened.
             conflict.successors.truncate(MAX_SUCCESSOR_COUNT);
             context.write(make_successors_write(&conflict.id, &conflict.successors));
         }

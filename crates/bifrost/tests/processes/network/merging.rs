@@ -370,3 +370,61 @@ async fn resolution_builds_on_an_edit_that_arrives_during_its_history_fetch() ->
     .await
     .map(drop)
 }
+
+/// Lets an edit of `LAPTOP` lose, with a successor of peer 3 that removes its tag and that `LAPTOP` lacks.
+/// Returns the id of the edit, and the key of peer 3.
+async fn create_limited_conflict(cluster: &Cluster, is_demoted: bool) -> Result<[String; 2]> {
+    let get_text = |output: &Value, name: &str| output[name].as_str().unwrap().to_owned();
+    publish_edit(cluster, 1, "edit VIDEO --title Old").await?;
+    let emulator = cluster.get_emulator();
+    emulator.set_partition(&[vec![3, LAPTOP], vec![0, 1, 2]], false);
+    let arguments = "edit VIDEO --title Mine --add-tag noir --timeout 0";
+    run_command(cluster, LAPTOP, arguments)?;
+    let is_shown = |winner: &Value| winner["title"] == "Mine";
+    let edit = wait_for_output(cluster, 3, "show VIDEO --local", is_shown).await?;
+    emulator.set_partition(&[vec![3], vec![LAPTOP], vec![0, 1, 2]], false);
+    run_command(cluster, 3, "edit VIDEO --remove-tag noir --timeout 0")?;
+    let successor = run_command(cluster, 3, "show VIDEO --local")?;
+    for option in ["--title Theirs", "--add-tag a", "--add-tag b"] {
+        run_command(cluster, 1, &format!("edit VIDEO {option} --timeout 0"))?;
+    }
+    if is_demoted {
+        let arguments = format!("role {} guest", get_text(&edit, "author"));
+        run_command(cluster, OWNER, &arguments)?;
+    }
+    emulator.set_partition(&[vec![LAPTOP], vec![0, 1, 2, 3]], false);
+    wait_for_output(cluster, 3, "edits", |page| {
+        page["edits"][0]["state"] == "saved"
+    })
+    .await?;
+    emulator.heal_partition();
+    Ok([get_text(&edit, "edit_id"), get_text(&successor, "author")])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn conflict_that_a_whole_text_resolved_returns_with_the_rollback_of_a_successor() -> Result<()>
+{
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, key] = create_limited_conflict(cluster, false).await?;
+    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
+    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
+    let arguments = format!("resolve {id} --title Mine --tags a,b --synopsis=");
+    publish_edit(cluster, LAPTOP, &arguments).await?;
+    run_command(cluster, OWNER, &format!("rollback {key} --since all"))?;
+    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn acceptance_that_leaves_out_a_part_for_a_successor_needs_the_whole_text() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, _] = create_limited_conflict(cluster, true).await?;
+    wait_for_output(cluster, OWNER, "review", |queue| {
+        queue.to_string().contains(&id)
+    })
+    .await?;
+    let result = run_command(cluster, OWNER, &format!("accept {id} --overwrite"));
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("has undone a part"), "{error}");
+    Ok(())
+}

@@ -4,13 +4,13 @@ use super::*;
 
 const AUTHOR: usize = 2;
 
-fn start_with_disk_markers(seed: u64) -> Simulation {
+pub(super) fn start_with_disk_markers(seed: u64) -> Simulation {
     let mut config = SimulationConfig::with_roles(seed, 2, 8, 0).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
     start_community(config)
 }
 
-fn replace_authors_disk(simulation: &mut Simulation) {
+pub(super) fn replace_authors_disk(simulation: &mut Simulation) {
     simulation.wipe(AUTHOR);
     simulation.start(AUTHOR);
     simulation.run_for(seconds(300));

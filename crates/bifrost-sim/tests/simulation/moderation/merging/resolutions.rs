@@ -221,32 +221,46 @@ fn resolution_keeps_an_own_edit_after_another_authors_successor() {
 
 #[test]
 fn resolved_conflict_is_listed_again_if_the_successor_that_limited_it_is_revoked() {
-    let mut simulation = start_partition(9);
-    let edit = change_body(&mut simulation, AUTHOR, |body| {
+    reopen_resolved_conflict(&mut start_partition(9));
+}
+
+#[test]
+fn conflict_that_is_listed_again_outlasts_a_disk_loss() {
+    let mut simulation = super::disk_loss::start_with_disk_markers(9);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = reopen_resolved_conflict(&mut simulation);
+    super::disk_loss::replace_authors_disk(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+}
+
+/// Resolves a conflict whose tag a successor has removed, and rolls that successor back.
+fn reopen_resolved_conflict(simulation: &mut Simulation) -> VerifiedEdit {
+    let edit = change_body(simulation, AUTHOR, |body| {
         body.title = "Left".into();
         body.tags.push("noir".into());
     });
     simulation.stop(AUTHOR);
-    change_body(&mut simulation, 3, |body| body.tags.truncate(2));
-    set_title(&mut simulation, 6, "Right");
-    extend_branch(&mut simulation, 6, 3);
-    heal_partition(&mut simulation);
+    change_body(simulation, 3, |body| body.tags.truncate(2));
+    set_title(simulation, 6, "Right");
+    extend_branch(simulation, 6, 3);
+    heal_partition(simulation);
     simulation.start(AUTHOR);
     simulation.run_for(seconds(120));
-    let resolution = resolve_conflict(&mut simulation, &edit);
+    let resolution = resolve_conflict(simulation, &edit);
     let request = EditRequest {
         resolved_conflicts: resolution.list_resolved_conflicts(edit.id()),
         ..EditRequest::new(make_video(0), resolution.merge.body.into())
     };
     (simulation.call(AUTHOR, |peer| peer.submit_edit(request))).unwrap();
     simulation.run_for(seconds(60));
-    assert_eq!(get_body(&simulation, 0).tags.len(), 2);
-    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
-    roll_back_peer(&mut simulation, 3);
+    assert_eq!(get_body(simulation, 0).tags.len(), 2);
+    assert_eq!(get_outcome(simulation, &edit), Outcome::Changed);
+    roll_back_peer(simulation, 3);
     assert_eq!(
-        resolve_conflict(&mut simulation, &edit).merge.body.tags,
+        resolve_conflict(simulation, &edit).merge.body.tags,
         edit.body.tags
     );
+    edit
 }
 
 #[test]
