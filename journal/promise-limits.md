@@ -51,9 +51,10 @@ A model listed every exception that the documents make, on any page, and each wa
 | Packet loss slows a catch-up beyond the 10 minutes | Removed |
 | Ids and versions need a member online | Guests converge at a limited rate |
 | A restored block device is not detected | A neighbor from after the backup reveals it |
-| A restarted community answers before the holders return | It waits 45 s. An unlimited wait would break convergence if they never return |
+| A restarted community answers before the holders return | It waits 45 s after each returning member, and at most 4 minutes. An unlimited wait would break convergence if they never return. A fixed 5 minutes was tried, and stalled every restart of a small community |
 | Newcomers lack the edits that a block of 0.3.0 kept | They need a moderator or a member of that release, because a guest's word proves nothing |
 | Two logs of one key count bytes twice | Removed |
+| A restart of all peers refills the allowance | Removed. Members store its use |
 
 These stay, besides those above:
 
@@ -68,5 +69,5 @@ These stay, besides those above:
 | Spent bytes pay again while all replicas are offline | The alternative is no payment after any disk loss |
 | Reputation has two hops, and a guest's edit needs a member | Either change needs a new defence against fake keys |
 | Only a protected fix resists ordinary edits | An unprotected fix is the moderator's choice |
-| A restart of all peers refills the allowance | Storing the meter would fix it. That was not attempted |
+| An `outcome` is null if the edit's parent is on no reachable disk | This is new. The earlier `changed` was a guess |
 | Some members must accept inbound UDP | Without any reachable peer, two peers behind NAT need a server to meet |
