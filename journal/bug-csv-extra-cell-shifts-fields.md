@@ -11,4 +11,6 @@
 width, or if it has a comma between groups of digits and the next row is not equally wide. Without that last condition, a tester's file with `7.4,128,` in every
 row failed whole.
 
-**Test.** `unquoted_comma_before_an_empty_last_cell_fails_the_row`.
+**What remains.** A file whose only row is `ID,Paris,Texas,drama,` has the same bytes as a valid one with a trailing delimiter, so refusing one refuses both.
+
+**Test.** `unquoted_comma_before_an_empty_last_cell_fails_the_row`. `lone_row_with_an_unquoted_comma_before_an_empty_last_cell_fails` is expected to fail.

@@ -363,3 +363,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a lone row with an unquoted comma passes")]
+fn lone_row_with_an_unquoted_comma_before_an_empty_last_cell_fails() {
+    let text = format!("video_id,title,tags,synopsis\n{ID},Paris,Texas,drama,\n");
+    let results = read_all(Format::Csv, text.as_bytes()).unwrap();
+    assert!(
+        results[0].1.is_err(),
+        "known issue: a lone row with an unquoted comma passes"
+    );
+}
