@@ -15,3 +15,5 @@ rolled-back moderator fill every disk. I built neither.
 
 **Test.** `undo_of_a_moderators_rollback_keeps_the_edits_of_a_member_that_it_had_blocked`.
 `undo_of_a_moderators_rollback_keeps_the_edits_of_a_wiped_member_that_it_had_blocked` is expected to fail.
+
+A model that tested the fix showed that the remainder also holds for a peer that was merely offline from the block until the rollback.

@@ -113,7 +113,7 @@ impl TextFields {
         self.title.is_some() && self.tags.is_some() && self.synopsis.is_some()
     }
 
-    /// Fetches the `versions` for [`Self::resolve_edit`]. That can take seconds, so read the winner afterwards.
+    /// Fetches the `versions` for [`Self::resolve_edit`]. That can take seconds, so a merge reads the winner afterwards.
     pub async fn fetch_versions(
         &self,
         state: &ApiState,
@@ -388,10 +388,14 @@ async fn resolve_conflict(
         let detail = format!("edit {id} is not a conflict of this peer's user");
         return Err(CommandError::Conflict(detail).into());
     }
+    // A whole text merges nothing, so it must not replace a winner that arrives during the fetch.
+    let mut winner = state.get_winner(edit.video()).await?;
     let versions = fields
         .fetch_versions(&state, &edit, readable.is_local)
         .await?;
-    let winner = state.get_winner(edit.video()).await?;
+    if !fields.is_complete() {
+        winner = state.get_winner(edit.video()).await?;
+    }
     let (body, resolved_conflicts) =
         (fields.resolve_edit(&state, &edit, winner.as_ref(), versions, readable.is_local)).await?;
     if options.protect.is_none() {

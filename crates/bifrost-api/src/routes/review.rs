@@ -122,7 +122,11 @@ async fn accept_edit(
         ..MergeInput::default()
     };
     if let Some(fields) = body.resolution {
-        let versions = fields.fetch_versions(&state, &edit, is_local).await?;
+        let is_complete = fields.is_complete();
+        let versions = match is_complete {
+            true => Vec::new(),
+            false => fields.fetch_versions(&state, &edit, is_local).await?,
+        };
         let winner = state.get_winner(edit.video()).await?;
         if let Some(winner) = &winner
             && body.expect_absent
@@ -130,7 +134,6 @@ async fn accept_edit(
         {
             return Err(SubmitError::AlreadyDescribed(winner.version_id()).into());
         }
-        let is_complete = fields.is_complete();
         let (resolution, conflicts) =
             (fields.resolve_edit(&state, &edit, winner.as_ref(), versions, is_local)).await?;
         // Unlike an own resolution, an acceptance is not reopened if that successor is rolled back.

@@ -141,3 +141,21 @@ fn winners_of_two_restored_histories_are_all_in_the_list_of_changes() {
         assert_eq!(changes.len(), changed_keys.len());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a rebuild without a checkpoint misses a lost segment")]
+fn rebuild_without_a_checkpoint_detects_a_lost_segment() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(5, 100));
+    let path = directory.path();
+    extend_store(path, &mut model, 1500);
+    let (marker, segments) = (read_disk_marker(path), list_segments(path));
+    assert!(segments.len() > 2);
+    fs::remove_file(&segments[1]).unwrap();
+    fs::remove_file(path.join("checkpoint")).unwrap();
+    drop(open_store(path, BUDGET_BYTES));
+    assert_ne!(
+        read_disk_marker(path),
+        marker,
+        "known issue: a rebuild without a checkpoint misses a lost segment"
+    );
+}

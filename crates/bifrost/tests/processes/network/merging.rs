@@ -404,14 +404,7 @@ async fn create_limited_conflict(cluster: &Cluster, is_demoted: bool) -> Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn conflict_that_a_whole_text_resolved_returns_with_the_rollback_of_a_successor() -> Result<()>
 {
-    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
-    let [id, key] = create_limited_conflict(cluster, false).await?;
-    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
-    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
-    let arguments = format!("resolve {id} --title Mine --tags a,b --synopsis=");
-    publish_edit(cluster, LAPTOP, &arguments).await?;
-    run_command(cluster, OWNER, &format!("rollback {key} --since all"))?;
-    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
+    assert!(is_conflict_reopened("a,b", false).await?);
     Ok(())
 }
 
@@ -427,4 +420,70 @@ async fn acceptance_that_leaves_out_a_part_for_a_successor_needs_the_whole_text(
     let error = result.unwrap_err().to_string();
     assert!(error.contains("has undone a part"), "{error}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whole_text_overwrites_no_edit_from_the_wait_for_the_history() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, _] = create_limited_conflict(cluster, false).await?;
+    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
+    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
+    (cluster.get_emulator()).set_partition(&[vec![LAPTOP], vec![0, 1, 2, 3]], false);
+    let mut resolution = Command::new(env!("CARGO_BIN_EXE_bifrost"))
+        .args(["resolve", &id, "--title=Mine", "--tags=a,b", "--synopsis="])
+        .args(["--timeout=0", "--data-dir"])
+        .arg(cluster.get_data_directory(LAPTOP))
+        .stdout(std::process::Stdio::null())
+        .stderr(std::process::Stdio::null())
+        .spawn()?;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let result = run_command(cluster, LAPTOP, "edit VIDEO --add-tag late --timeout 0");
+    resolution.wait()?;
+    result?;
+    let winner = run_command(cluster, LAPTOP, "show VIDEO --local")?;
+    assert_eq!(winner["tags"], json!(["a", "b", "late"]));
+    Ok(())
+}
+
+/// Resolves the limited conflict with `tags`, and rolls back the successor before or afterwards.
+/// Returns whether the conflict is listed again.
+async fn is_conflict_reopened(tags: &str, is_rollback_first: bool) -> Result<bool> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, key] = create_limited_conflict(cluster, false).await?;
+    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
+    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
+    let resolution = format!("resolve {id} --title Chosen --tags {tags} --synopsis=");
+    if !is_rollback_first {
+        publish_edit(cluster, LAPTOP, &resolution).await?;
+    }
+    run_command(cluster, OWNER, &format!("rollback {key} --since all"))?;
+    wait_for_output(cluster, LAPTOP, "log", |log| {
+        log.to_string().contains("\"rollback\"")
+    })
+    .await?;
+    if is_rollback_first {
+        publish_edit(cluster, LAPTOP, &resolution).await?;
+        let page = run_command(cluster, LAPTOP, "edits --outcome conflict")?;
+        return Ok(is_listed(&page));
+    }
+    let result = wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await;
+    Ok(result.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a form's text lacks a part for a revoked successor")]
+async fn text_of_a_form_from_before_the_rollback_of_a_successor_loses_no_part() {
+    assert!(
+        is_conflict_reopened("a,b", true).await.unwrap(),
+        "known issue: a form's text lacks a part for a revoked successor"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a complete resolution is reopened")]
+async fn resolution_with_all_parts_outlasts_the_rollback_of_a_successor() {
+    assert!(
+        !is_conflict_reopened("a,b,noir", false).await.unwrap(),
+        "known issue: a complete resolution is reopened"
+    );
 }

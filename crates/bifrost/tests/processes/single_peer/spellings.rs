@@ -238,3 +238,20 @@ fn row_without_an_id_is_no_csv_header() {
         .parse_json();
     assert_eq!([&report["created_count"], &report["failed_count"]], [1, 1]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an edited cell keeps its enclosing apostrophes")]
+fn edited_export_of_a_text_with_its_own_apostrophe_publishes_no_others() {
+    let peer = TestPeer::start_founder();
+    let body = json!({ "title": "Tide", "synopsis": "'Alien' is a film.\n", "protect": false });
+    peer.send_json("PUT", VIDEO_PATH, body);
+    let export = peer.run_command(&["export", "--format", "csv"]).stdout;
+    let text = String::from_utf8(export).unwrap();
+    let text = text.replace("'Alien' is a film.\n", "Alien is a film.");
+    peer.send("POST", "/v1/import?format=csv", text.as_bytes());
+    assert_ne!(
+        peer.get_json(VIDEO_PATH)["synopsis"],
+        "'Alien is a film.'",
+        "known issue: an edited cell keeps its enclosing apostrophes"
+    );
+}
