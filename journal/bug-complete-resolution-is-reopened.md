@@ -1,11 +1,11 @@
-# Open: a resolution that left nothing out is reopened
+# A resolution that left nothing out was reopened
 
 **Found by.** A model that tested the last fixes of resolutions on real processes.
 
 **Symptom.** The user restored the sentence that a successor had removed. The rollback of that successor still listed the conflict again. No release had this bug.
 
-**Cause.** The peer records the successors of the computed merge, whatever text is published.
+**Cause.** The peer recorded the successors of the computed merge, whatever text was published.
 
-**Fix.** None was tried yet.
+**Fix.** A successor is not recorded if the published text has all that it removed of the change.
 
-**Test.** `resolution_with_all_parts_outlasts_the_rollback_of_a_successor` is expected to fail.
+**Test.** `resolution_with_all_parts_outlasts_the_rollback_of_a_successor`.

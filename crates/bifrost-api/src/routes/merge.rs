@@ -159,14 +159,7 @@ impl TextFields {
         if self.is_complete() {
             // A whole text needs no merge, but a form sends the merged one unless the user changes it.
             let body = self.apply_to(edit.body.clone());
-            let conflicts = match resolution {
-                Ok(resolution) => list_resolved_conflicts(resolution, edit, &body),
-                Err(_) => vec![ResolvedConflict {
-                    id: edit.id(),
-                    successors: Vec::new(),
-                }],
-            };
-            return Ok((body, conflicts));
+            return attach_resolved_conflicts(state, edit, resolution.ok(), body).await;
         }
         let resolution = resolution?;
         let (merge, mut ambiguous_fields) =
@@ -193,8 +186,7 @@ impl TextFields {
                 ..other
             })
         };
-        let conflicts = list_resolved_conflicts(resolution, edit, &body);
-        Ok((body, conflicts))
+        attach_resolved_conflicts(state, edit, Some(resolution), body).await
     }
 }
 
@@ -219,16 +211,21 @@ async fn run_merge([base, own, other]: [Body; 3]) -> ApiResult<Merge> {
     task.await.map_err(Problem::internal)
 }
 
-/// Lists the conflicts that publishing `body` ends. Only the merged text is known to end earlier ones.
-fn list_resolved_conflicts(
-    mut resolution: Resolution,
+/// Returns `body` with the conflicts that publishing it for `edit` ends.
+async fn attach_resolved_conflicts(
+    state: &ApiState,
     edit: &VerifiedEdit,
-    body: &Body,
-) -> Vec<ResolvedConflict> {
-    if !resolution.merge.body.has_equal_text(body) {
-        resolution.ancestor_ids.clear();
-    }
-    resolution.list_resolved_conflicts(edit.id())
+    resolution: Option<Resolution>,
+    body: Body,
+) -> ApiResult<(Body, Vec<ResolvedConflict>)> {
+    let outcomes = state.call(|peer| peer.get_outcome_reader()).await?;
+    let edit = edit.clone();
+    state
+        .read_blocking(move |_| {
+            let conflicts = outcomes.list_resolved_conflicts(&edit, resolution.as_ref(), &body);
+            ApiResult::Ok((body, conflicts))
+        })
+        .await
 }
 
 /// Fetches the highest versions of the video of `edit`. This peer can lack the successors that lost with it.
@@ -317,14 +314,17 @@ async fn merge_descriptions(
     };
     let edit = (fetch_edit(&state, id, true).await?)
         .ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))?;
+    // As in `resolve_conflict`, a reapplication stands for its original.
+    let edit = (fetch_edit(&state, edit.get_change_id(), true).await?).unwrap_or(edit);
     let [.., other] = bodies;
     let versions = fetch_versions(&state, &edit, false).await?;
-    Ok(Json(
-        compute_resolution(&state, edit, other, versions, false)
-            .await?
-            .merge
-            .into(),
-    ))
+    let resolution = compute_resolution(&state, edit.clone(), other, versions, false).await?;
+    let document = resolution.merge.clone().into();
+    if !resolution.get_undoing_successors(&edit.id()).is_empty() {
+        (state.call(move |peer| peer.record_resolution_preview(&edit, &resolution))).await??;
+        state.wait_for_staged_writes().await?;
+    }
+    Ok(Json(document))
 }
 
 async fn undo_edit(

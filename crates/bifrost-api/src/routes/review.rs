@@ -142,7 +142,7 @@ async fn accept_edit(
                 (conflicts.iter()).find_map(|conflict| conflict.successors.first())
         {
             return Err(CommandError::Conflict(format!(
-                "edit {} has undone a part of edit {id}; choose the whole text on the review page, or pass title, tags and synopsis to the API",
+                "edit {} has undone a part of edit {id}; choose the whole text on the review page, or pass title, tags and synopsis",
                 successor.id()
             ))
             .into());

@@ -40,10 +40,13 @@ pub use outcome::{Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
 pub use own_edit::check_own_headers;
 pub use resolution::Resolution;
 pub use resolved_conflicts::ResolvedConflict;
+pub(crate) use resolved_conflicts::record_preview_successors;
 use schedule::{Scan, Schedule};
 pub use submit::{Change, EditRequest};
 pub use table::EditFilter;
-use table::{Checkpoint, Entry, State, make_examined_rank_write, read_examined_rank};
+use table::{
+    Checkpoint, Entry, State, SuccessorList, make_examined_rank_write, read_examined_rank,
+};
 
 /// The winners between two writes of the [`Checkpoint`], and so about those that a restart scans.
 const CHECKPOINT_INTERVAL: u32 = 1024;
@@ -90,17 +93,17 @@ impl Authoring {
         context: &mut Context,
         id: &EditId,
     ) -> Result<(), CommandError> {
-        let change_id = self.close_conflict(context, id)?;
+        let change_id = self.close_conflict(context, id)?.rank.id;
         context.push_event(PeerEvent::OwnConflictClosed(change_id));
         Ok(())
     }
 
-    /// Closes the conflict on this disk only, and returns the id of its entry.
+    /// Closes the conflict on this disk only, and returns its previous entry.
     fn close_conflict(
         &mut self,
         context: &mut Context,
         id: &EditId,
-    ) -> Result<EditId, CommandError> {
+    ) -> Result<Entry, CommandError> {
         let entry = (context.reader.get_edit(id)?)
             .map(|edit| Entry::read(&*context.reader, edit.key(), &edit.get_change_id()));
         let entry = (entry.transpose()?.flatten()).ok_or_else(|| {
@@ -114,8 +117,9 @@ impl Authoring {
                 self.update_entry(context, entry.key, &entry.rank.id, |entry| {
                     entry.state = State::Closed
                 });
+                context.write(SuccessorList::Preview.make_write(&entry.rank.id, &[]));
                 self.examine_own_edits(context, entry.key);
-                Ok(entry.rank.id)
+                Ok(entry)
             }
             _ => Err(CommandError::Conflict(format!("edit {id} has no conflict"))),
         }

@@ -8,7 +8,8 @@ use bifrost_record::{
 };
 
 use super::own_edit::OwnEdit;
-use super::table::{Entry, State};
+use super::reverts::extract_field;
+use super::table::{Entry, State, SuccessorList};
 use super::{OutcomeReader, ResolvedConflict};
 use crate::store::StoreError;
 
@@ -23,21 +24,14 @@ pub struct Resolution {
     pub ambiguous_fields: Vec<Field>,
     /// For each applied edit, the successors of other authors for which `merge` leaves out a part.
     pub(super) undoing_successors: BTreeMap<EditId, Vec<VerifiedEdit>>,
+    /// The text that the resolved edit changed.
+    base: Body,
 }
 
 impl Resolution {
-    /// Lists the conflicts that publishing this resolution of the edit `id` ends.
-    pub fn list_resolved_conflicts(&self, id: EditId) -> Vec<ResolvedConflict> {
-        (self.ancestor_ids.iter().copied().chain([id]))
-            .map(|id| ResolvedConflict {
-                id,
-                successors: self
-                    .undoing_successors
-                    .get(&id)
-                    .cloned()
-                    .unwrap_or_default(),
-            })
-            .collect()
+    /// Returns the successors of other authors for which `merge` leaves out a part of the edit `id`.
+    pub fn get_undoing_successors(&self, id: &EditId) -> &[VerifiedEdit] {
+        self.undoing_successors.get(id).map_or(&[], Vec::as_slice)
     }
 
     pub(super) fn apply_change(&mut self, base: &Body, own: &Body) {
@@ -65,7 +59,57 @@ impl Resolution {
     }
 }
 
+/// Returns whether `body` has all that `successor` removed of the change from `base` to `own`.
+fn has_removed_parts([base, own, successor, body]: [&Body; 4]) -> bool {
+    let has_field_parts = |field| {
+        let [base, own, successor, body] =
+            [base, own, successor, body].map(|body| extract_field(body, field));
+        let remainder = remove_undone_changes(&base, &own, &successor);
+        is_change_included(&base, &own, &body)
+            || is_change_included(&base, &remainder, &successor)
+                && is_change_included(&remainder, &own, &body)
+    };
+    body.deleted == own.deleted
+        && [Field::Title, Field::Tags, Field::Synopsis]
+            .into_iter()
+            .all(has_field_parts)
+}
+
 impl OutcomeReader {
+    /// Lists the conflicts that publishing `body` for the own conflict `edit` ends. `resolution` is
+    /// `None` if it cannot be computed.
+    pub fn list_resolved_conflicts(
+        &self,
+        edit: &VerifiedEdit,
+        resolution: Option<&Resolution>,
+        body: &Body,
+    ) -> Vec<ResolvedConflict> {
+        let id = edit.id();
+        if let Some(resolution) = resolution
+            && resolution.merge.body.has_equal_text(body)
+        {
+            return (resolution.ancestor_ids.iter().copied().chain([id]))
+                .map(|id| ResolvedConflict {
+                    id,
+                    successors: resolution.get_undoing_successors(&id).to_vec(),
+                })
+                .collect();
+        }
+        // The user's own text is not known to end earlier conflicts, and can be based on a preview.
+        let mut successors = SuccessorList::Preview.read(&*self.reader, edit);
+        if let Some(resolution) = resolution {
+            for successor in resolution.get_undoing_successors(&id) {
+                if !successors.contains(successor) {
+                    successors.push(successor.clone());
+                }
+            }
+            successors.retain(|successor| {
+                !has_removed_parts([&resolution.base, &edit.body, &successor.body, body])
+            });
+        }
+        vec![ResolvedConflict { id, successors }]
+    }
+
     /// Applies the change from `base` to the own `edit` on top of `current`, with the author's words
     /// wherever they overlap. The earlier conflicts whose words `edit` changed are applied first, and
     /// later corrections of these changes keep their effect. `versions` add to the stored history.
@@ -87,6 +131,7 @@ impl OutcomeReader {
             ancestor_ids: Vec::new(),
             ambiguous_fields: Vec::new(),
             undoing_successors: BTreeMap::new(),
+            base: base.clone(),
         };
         let lineage_ids = self.list_lineage(edit, &entries);
         let corrected_bodies = self.list_corrected_conflicts(edit, base, &entries, &lineage_ids)?;

@@ -5,9 +5,9 @@ use bifrost_record::{EditId, RoleTable, Validity, VerifiedEdit};
 
 use super::Authoring;
 use super::own_edit::{OwnEdit, check_own_headers};
-use super::table::{Entry, MergeRecord, State, make_successors_write, read_successors};
+use super::table::{Entry, MergeRecord, State, SuccessorList};
 use crate::Context;
-use crate::errors::ConflictCause;
+use crate::errors::{CommandError, ConflictCause};
 use crate::store::StoreReader;
 
 /// Limit on the stored successors of one resolved conflict.
@@ -28,8 +28,36 @@ pub(super) fn is_resolution_outdated(
     own: &OwnEdit,
 ) -> bool {
     own.entry.state == State::Closed
-        && (read_successors(reader, &own.edit).iter())
-            .any(|edit| check_own_headers(roles, edit) == Validity::Revoked)
+        && has_revoked_edit(roles, &SuccessorList::Resolution.read(reader, &own.edit))
+}
+
+fn has_revoked_edit(roles: &RoleTable, edits: &[VerifiedEdit]) -> bool {
+    (edits.iter()).any(|edit| check_own_headers(roles, edit) == Validity::Revoked)
+}
+
+/// Stores the `successors` for which a preview leaves out a part of `edit`, if that is an own
+/// conflict. When the user publishes that text, they can be revoked or unreachable.
+pub(crate) fn record_preview_successors(
+    context: &mut Context,
+    edit: &VerifiedEdit,
+    mut successors: Vec<VerifiedEdit>,
+) -> Result<(), CommandError> {
+    let entry = Entry::read(&*context.reader, edit.key(), &edit.id())?;
+    let mut stored_successors = SuccessorList::Preview.read(&*context.reader, edit);
+    successors.truncate(MAX_SUCCESSOR_COUNT);
+    successors.retain(|successor| !stored_successors.contains(successor));
+    if successors.is_empty()
+        || !entry.is_some_and(|entry| matches!(entry.state, State::Conflict(_)))
+    {
+        return Ok(());
+    } else if !context.catalog.is_accepting_writes() {
+        return Err(CommandError::StoreBusy);
+    }
+    // The form of an earlier preview can still be open.
+    stored_successors.truncate(MAX_SUCCESSOR_COUNT);
+    stored_successors.extend(successors);
+    context.write(SuccessorList::Preview.make_write(&edit.id(), &stored_successors));
+    Ok(())
 }
 
 impl Authoring {
@@ -41,10 +69,14 @@ impl Authoring {
     ) {
         if conflict.successors.is_empty() {
             let _ = self.dismiss_conflict(context, &conflict.id);
-        } else if self.close_conflict(context, &conflict.id).is_ok() {
+        } else if let Ok(entry) = self.close_conflict(context, &conflict.id) {
             // Neighbors get no closure, which would end the conflict again once it is reopened.
+            let is_outdated = has_revoked_edit(&context.roles, &conflict.successors);
             conflict.successors.truncate(MAX_SUCCESSOR_COUNT);
-            context.write(make_successors_write(&conflict.id, &conflict.successors));
+            context.write(SuccessorList::Resolution.make_write(&conflict.id, &conflict.successors));
+            if is_outdated {
+                self.reopen_conflict(context, &entry);
+            }
         }
     }
 
@@ -59,7 +91,7 @@ impl Authoring {
         self.update_entry(context, key, &id, |entry| {
             entry.state = State::Conflict(ConflictCause::MissingHistory)
         });
-        context.write(make_successors_write(&id, &[]));
+        context.write(SuccessorList::Resolution.make_write(&id, &[]));
         self.examine_own_edits(context, key);
     }
 }

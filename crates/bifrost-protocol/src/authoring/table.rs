@@ -9,6 +9,7 @@
 //! | `4`, video key, edit id | a [`MergeRecord`] |
 //! | `5`, edit id | a fetched parent of an own edit |
 //! | `6`, edit id | the successors for which its resolution left out a part |
+//! | `7`, edit id | the successors for which a preview of its resolution left out a part |
 
 use bifrost_record::{Edit, EditId, Field, Rank, RecordId, VerifiedEdit, VideoKey, decode, encode};
 use serde::de::DeserializeOwned;
@@ -24,6 +25,17 @@ const INDEX_PREFIX: u8 = 3;
 const MERGE_RECORD_PREFIX: u8 = 4;
 const PARENT_PREFIX: u8 = 5;
 const SUCCESSORS_PREFIX: u8 = 6;
+const PREVIEW_SUCCESSORS_PREFIX: u8 = 7;
+
+/// The successors for which a text lacks a part of an own edit.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(super) enum SuccessorList {
+    /// Those of its published resolution.
+    Resolution = SUCCESSORS_PREFIX,
+    /// Those of the previews since it was last closed.
+    Preview = PREVIEW_SUCCESSORS_PREFIX,
+}
 
 /// Selects own edits. The numbers are part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -295,27 +307,29 @@ pub(super) fn make_fetched_parent_write(parent: &VerifiedEdit) -> Write {
     make_write(make_parent_key(&parent.id()), Some(encode(&**parent)))
 }
 
-pub(super) fn read_successors(reader: &dyn StoreReader, edit: &VerifiedEdit) -> Vec<VerifiedEdit> {
-    let successors = read_value::<Vec<Edit>>(reader, &make_successors_key(&edit.id()));
-    (successors.into_iter().flatten().flatten())
-        .filter_map(|successor| {
-            successor
-                .restore_from_storage(edit.get_headers().community)
-                .ok()
-        })
-        .collect()
-}
+impl SuccessorList {
+    pub fn read(self, reader: &dyn StoreReader, edit: &VerifiedEdit) -> Vec<VerifiedEdit> {
+        let successors = read_value::<Vec<Edit>>(reader, &self.make_key(&edit.id()));
+        (successors.into_iter().flatten().flatten())
+            .filter_map(|successor| {
+                successor
+                    .restore_from_storage(edit.get_headers().community)
+                    .ok()
+            })
+            .collect()
+    }
 
-pub(super) fn make_successors_write(id: &EditId, successors: &[VerifiedEdit]) -> Write {
-    let edits = Vec::from_iter(successors.iter().map(|edit| Edit::clone(edit)));
-    make_write(
-        make_successors_key(id),
-        (!edits.is_empty()).then(|| encode(&edits)),
-    )
-}
+    pub fn make_write(self, id: &EditId, successors: &[VerifiedEdit]) -> Write {
+        let edits = Vec::from_iter(successors.iter().map(|edit| Edit::clone(edit)));
+        make_write(
+            self.make_key(id),
+            (!edits.is_empty()).then(|| encode(&edits)),
+        )
+    }
 
-fn make_successors_key(id: &EditId) -> Vec<u8> {
-    [&[SUCCESSORS_PREFIX], &id.0[..]].concat()
+    fn make_key(self, id: &EditId) -> Vec<u8> {
+        [&[self as u8], &id.0[..]].concat()
+    }
 }
 
 fn make_parent_key(id: &EditId) -> Vec<u8> {

@@ -3,6 +3,7 @@
 use bifrost_record::{EditId, PeerId, VideoId};
 use serde_json::{Value, json};
 
+use super::edit::TextFields;
 use super::roles::Page;
 use crate::Context;
 use crate::output::{format_short_id, format_time, format_value, list_items};
@@ -29,13 +30,18 @@ pub struct Review {
 }
 
 /// Accept an edit of the review queue, or one that was rejected by mistake
+///
+/// With --overwrite, --title, --tags and --synopsis each replace a whole field of the result.
 #[derive(clap::Args)]
+#[command(mut_group("TextFields", |group| group.requires("should_overwrite")))]
 pub struct Accept {
     #[command(flatten)]
     decision: Decision,
     /// Where a later edit changed the same words, replace them by this edit's
     #[arg(long = "overwrite")]
     should_overwrite: bool,
+    #[command(flatten)]
+    fields: TextFields,
 }
 
 /// Reject an edit of the review queue
@@ -136,7 +142,7 @@ impl Review {
 
 impl Accept {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        let resolution = self.should_overwrite.then(|| json!({}));
+        let resolution = (self.should_overwrite.then(|| self.fields.to_json())).transpose()?;
         (self.decision).submit(context, "accept", json!({ "resolution": resolution }))
     }
 }

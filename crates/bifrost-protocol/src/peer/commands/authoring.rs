@@ -3,7 +3,7 @@
 use bifrost_record::{Edit, EditId, VerifiedEdit};
 
 use crate::Peer;
-use crate::authoring::{EditRequest, OutcomeReader};
+use crate::authoring::{EditRequest, OutcomeReader, Resolution, record_preview_successors};
 use crate::errors::{CommandError, SubmitError};
 
 impl Peer {
@@ -16,6 +16,18 @@ impl Peer {
     /// result with [`Self::run_when_durable`].
     pub fn dismiss_conflict(&mut self, id: &EditId) -> Result<(), CommandError> {
         let result = self.authoring.dismiss_conflict(&mut self.context, id);
+        self.finish_command(result)
+    }
+
+    /// Call it before the user sees `resolution` of `edit`, and can publish a text that is based on
+    /// it. Confirm the result with [`Self::run_when_durable`].
+    pub fn record_resolution_preview(
+        &mut self,
+        edit: &VerifiedEdit,
+        resolution: &Resolution,
+    ) -> Result<(), CommandError> {
+        let successors = resolution.get_undoing_successors(&edit.id()).to_vec();
+        let result = record_preview_successors(&mut self.context, edit, successors);
         self.finish_command(result)
     }
 

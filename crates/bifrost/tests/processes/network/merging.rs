@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use anyhow::Context;
+use bifrost_testbed::client::Method;
 use bifrost_trace::StopMode;
 use serde_json::{Value, json};
 
@@ -404,7 +405,14 @@ async fn create_limited_conflict(cluster: &Cluster, is_demoted: bool) -> Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn conflict_that_a_whole_text_resolved_returns_with_the_rollback_of_a_successor() -> Result<()>
 {
-    assert!(is_conflict_reopened("a,b", false).await?);
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, key] = create_limited_conflict(cluster, false).await?;
+    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
+    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
+    let arguments = format!("resolve {id} --title Mine --tags a,b --synopsis=");
+    publish_edit(cluster, LAPTOP, &arguments).await?;
+    run_command(cluster, OWNER, &format!("rollback {key} --since all"))?;
+    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
     Ok(())
 }
 
@@ -419,6 +427,15 @@ async fn acceptance_that_leaves_out_a_part_for_a_successor_needs_the_whole_text(
     let result = run_command(cluster, OWNER, &format!("accept {id} --overwrite"));
     let error = result.unwrap_err().to_string();
     assert!(error.contains("has undone a part"), "{error}");
+    let arguments = format!("accept {id} --title Mine --tags a,b --synopsis=");
+    let error = run_command(cluster, OWNER, &arguments).unwrap_err();
+    assert!(error.to_string().contains("--overwrite"), "{error}");
+    run_command(cluster, OWNER, &format!("{arguments} --overwrite"))?;
+    let winner = run_command(cluster, OWNER, "show VIDEO")?;
+    assert_eq!(
+        json!([winner["title"], winner["tags"]]),
+        json!(["Mine", ["a", "b"]])
+    );
     Ok(())
 }
 
@@ -445,45 +462,79 @@ async fn whole_text_overwrites_no_edit_from_the_wait_for_the_history() -> Result
     Ok(())
 }
 
-/// Resolves the limited conflict with `tags`, and rolls back the successor before or afterwards.
-/// Returns whether the conflict is listed again.
-async fn is_conflict_reopened(tags: &str, is_rollback_first: bool) -> Result<bool> {
+async fn wait_for_conflict(cluster: &Cluster, id: &str) -> Result<()> {
+    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
+    (wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await).map(drop)
+}
+
+/// Merges the limited conflict `id` as its form does, which leaves out the tag `noir`.
+async fn open_resolution_form(cluster: &Cluster, id: &str) -> Result<()> {
+    wait_for_conflict(cluster, id).await?;
+    let is_final = |winner: &Value| winner["tags"] == json!(["a", "b"]);
+    wait_for_output(cluster, LAPTOP, "show VIDEO", is_final).await?;
+    let other = json!({ "title": "Theirs", "tags": ["a", "b"], "synopsis": "" });
+    let body = json!({ "edit_id": id, "other": other });
+    let client = cluster.get_client(LAPTOP)?;
+    let merge = (client.call_json(Method::POST, "/v1/merge", Some(&body))).await?;
+    assert_eq!(merge["tags"], json!(["a", "b"]));
+    Ok(())
+}
+
+/// Returns once `LAPTOP` knows of the rollback of `key`.
+async fn roll_back_successor(cluster: &Cluster, key: &str) -> Result<()> {
+    run_command(cluster, OWNER, &format!("rollback {key} --since all"))?;
+    let has_rollback = |log: &Value| log.to_string().contains("\"rollback\"");
+    (wait_for_output(cluster, LAPTOP, "log", has_rollback).await).map(drop)
+}
+
+fn format_resolution(id: &str, tags: &str) -> String {
+    format!("resolve {id} --title Chosen --tags {tags} --synopsis=")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_of_a_form_from_before_the_rollback_of_a_successor_loses_no_part() -> Result<()> {
     let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
     let [id, key] = create_limited_conflict(cluster, false).await?;
-    let is_listed = |page: &Value| page["edits"][0]["edit_id"] == id;
-    wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await?;
-    let resolution = format!("resolve {id} --title Chosen --tags {tags} --synopsis=");
-    if !is_rollback_first {
-        publish_edit(cluster, LAPTOP, &resolution).await?;
-    }
-    run_command(cluster, OWNER, &format!("rollback {key} --since all"))?;
-    wait_for_output(cluster, LAPTOP, "log", |log| {
-        log.to_string().contains("\"rollback\"")
-    })
-    .await?;
-    if is_rollback_first {
-        publish_edit(cluster, LAPTOP, &resolution).await?;
-        let page = run_command(cluster, LAPTOP, "edits --outcome conflict")?;
-        return Ok(is_listed(&page));
-    }
-    let result = wait_for_output(cluster, LAPTOP, "edits --outcome conflict", is_listed).await;
-    Ok(result.is_ok())
+    open_resolution_form(cluster, &id).await?;
+    cluster.stop_peer(LAPTOP, StopMode::Kill).await?;
+    cluster.start_peer(LAPTOP).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    roll_back_successor(cluster, &key).await?;
+    publish_edit(cluster, LAPTOP, &format_resolution(&id, "a,b")).await?;
+    let page = run_command(cluster, LAPTOP, "edits --outcome conflict")?;
+    assert_eq!(list_values(&page["edits"], "edit_id"), json!([id]));
+
+    // A second resolution without the part is the user's choice.
+    publish_edit(cluster, LAPTOP, &format_resolution(&id, "a")).await?;
+    let page = run_command(cluster, LAPTOP, "edits --outcome conflict")?;
+    assert_eq!(page["edits"], json!([]));
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a form's text lacks a part for a revoked successor")]
-async fn text_of_a_form_from_before_the_rollback_of_a_successor_loses_no_part() {
-    assert!(
-        is_conflict_reopened("a,b", true).await.unwrap(),
-        "known issue: a form's text lacks a part for a revoked successor"
-    );
+async fn text_of_a_form_that_a_disconnected_peer_publishes_loses_no_part() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, key] = create_limited_conflict(cluster, false).await?;
+    open_resolution_form(cluster, &id).await?;
+    (cluster.get_emulator()).set_partition(&[vec![LAPTOP], vec![0, 1, 2, 3]], false);
+    let arguments = format_resolution(&id, "a,b") + " --local --timeout 0";
+    run_command(cluster, LAPTOP, &arguments)?;
+    let page = run_command(cluster, LAPTOP, "edits --outcome conflict --local")?;
+    assert_eq!(page["edits"], json!([]));
+    cluster.get_emulator().heal_partition();
+    roll_back_successor(cluster, &key).await?;
+    wait_for_conflict(cluster, &id).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a complete resolution is reopened")]
-async fn resolution_with_all_parts_outlasts_the_rollback_of_a_successor() {
-    assert!(
-        !is_conflict_reopened("a,b,noir", false).await.unwrap(),
-        "known issue: a complete resolution is reopened"
-    );
+async fn resolution_with_all_parts_outlasts_the_rollback_of_a_successor() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let [id, key] = create_limited_conflict(cluster, false).await?;
+    open_resolution_form(cluster, &id).await?;
+    publish_edit(cluster, LAPTOP, &format_resolution(&id, "a,b,noir")).await?;
+    roll_back_successor(cluster, &key).await?;
+    assert!(wait_for_conflict(cluster, &id).await.is_err());
+    let page = run_command(cluster, LAPTOP, "edits --outcome conflict")?;
+    assert_eq!(page["edits"], json!([]));
+    Ok(())
 }

@@ -248,7 +248,8 @@ fn reopen_resolved_conflict(simulation: &mut Simulation) -> VerifiedEdit {
     simulation.run_for(seconds(120));
     let resolution = resolve_conflict(simulation, &edit);
     let request = EditRequest {
-        resolved_conflicts: resolution.list_resolved_conflicts(edit.id()),
+        resolved_conflicts: (simulation.get_peer(AUTHOR).get_outcome_reader())
+            .list_resolved_conflicts(&edit, Some(&resolution), &resolution.merge.body),
         ..EditRequest::new(make_video(0), resolution.merge.body.into())
     };
     (simulation.call(AUTHOR, |peer| peer.submit_edit(request))).unwrap();
