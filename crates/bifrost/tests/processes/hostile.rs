@@ -314,7 +314,8 @@ async fn one_command_blocks_a_leaked_invite_and_restores_every_description() -> 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn guest_is_shown_without_an_attack_and_with_uploads_during_one() -> Result<()> {
-    let cluster = launch_cluster(30).await?;
+    const RING_SIZE: usize = 30;
+    let cluster = launch_cluster(2 * RING_SIZE).await?;
     put_title(&cluster, GUEST, 0, "Without an attack").await?;
     wait_for_title(&cluster, 0, "Without an attack").await?;
     put_title(&cluster, 0, 10, "A fix").await?;
@@ -332,8 +333,18 @@ async fn guest_is_shown_without_an_attack_and_with_uploads_during_one() -> Resul
         Behavior::InvalidSignatures,
         Behavior::RotateIdentities,
     ];
-    let ring = start_guest_ring(&cluster, &behaviors).await?;
-    let spam = start_spam(ring.clone());
+    let mut options =
+        build_ring_options(&cluster, &cluster.fetch_guest_ticket().await, &behaviors)?;
+    // Each tenth edit makes its address a suspect, which can exclude the whole first ring before its
+    // demand counts as an attack. The second ring keeps its links until the attack is recognized.
+    let second_options = RingOptions {
+        identities: options.identities.split_off(RING_SIZE),
+        behaviors: vec![Behavior::Spam],
+        ..options.clone()
+    };
+    let ring = Arc::new(Ring::start(options)?);
+    let second_ring = Arc::new(Ring::start(second_options)?);
+    let spam_tasks = [ring.clone(), second_ring].map(start_spam);
     wait_for_attack(&cluster, 2).await?;
     for video in 1..=5 {
         assert!(put_title(&cluster, GUEST, video, "Paid").await?.is_saved());
@@ -341,7 +352,7 @@ async fn guest_is_shown_without_an_attack_and_with_uploads_during_one() -> Resul
     }
     wait_for_count(&ring, "rotations", 30).await?;
     wait_for_count(&ring, "links_closed_for_violation", 1).await?;
-    spam.abort();
+    spam_tasks.iter().for_each(JoinHandle::abort);
     cluster.wait_for_convergence(TIMEOUT).await?;
     wait_for_title(&cluster, 10, "A fix").await?;
     for id in ring.get_first_ids() {
