@@ -24,7 +24,7 @@ use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::PeerRoute;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::trust::allowance_meter::Applicant;
-use crate::trust::flows::DEFERRAL_COUNTER_STEP;
+use crate::trust::flows::DEFERRAL_COUNTER_STEPS;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// How long a payment may wait for the disk before this member takes no more.
@@ -305,14 +305,12 @@ impl Admission {
             )
         };
         // The guest may have deferred a flood that this member has not seen, or that has ended. Its
-        // step is then at least half of `DEFERRAL_COUNTER_STEP`, even after concurrent edits.
-        let is_from_deferral = !context.list_flooding_invites().is_empty()
-            || !is_plausible(DEFERRAL_COUNTER_STEP / 2 / MAX_COUNTER_STEP);
-        if !is_plausible(if is_from_deferral {
-            DEFERRAL_COUNTER_STEP
-        } else {
-            1
-        }) {
+        // step is then at least half of one of `DEFERRAL_COUNTER_STEPS`, even after concurrent edits.
+        let is_flood_known = !context.list_flooding_invites().is_empty();
+        let is_from_deferral = DEFERRAL_COUNTER_STEPS.into_iter().any(|step| {
+            is_plausible(step) && (is_flood_known || !is_plausible(step / 2 / MAX_COUNTER_STEP))
+        });
+        if !is_plausible(1) && !is_from_deferral {
             context.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;
         }

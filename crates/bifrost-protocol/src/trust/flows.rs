@@ -21,7 +21,7 @@ use super::missed_edits::MissedEdits;
 use crate::{Context, Instant, LinkId};
 
 /// What a push costs beyond its packed edit.
-const PACKET_OVERHEAD_BYTES: usize = 60;
+pub(super) const PACKET_OVERHEAD_BYTES: usize = 60;
 /// The edits of a signer above this rate form a flow of their own. So mass edits by fewer than 14
 /// members do not affect the others of their invite.
 pub(super) const MAX_SIGNER_BYTES_PER_SECOND: f64 = 1500.0;
@@ -44,10 +44,9 @@ const MIN_COMPARED_MEMBER_COUNT: usize = 64;
 /// What a member adds to `edit_number` during a flood. That is more than the versions of the most
 /// edited video that the member can have yet to receive.
 const FLOOD_COUNTER_STEP: u64 = 256;
-/// What any author adds while it defers a flood: five hours of versions of that video.
-pub(crate) const DEFERRAL_COUNTER_STEP: u64 = 1 << 16;
-/// Limit on the further deferred invites that each multiply a member's step by [`FLOOD_COUNTER_STEP`].
-const MAX_FURTHER_INVITE_COUNT: usize = 2;
+/// What any author adds while it defers one, two, or more floods. The first step is five hours of
+/// versions of that video, and each further one [`FLOOD_COUNTER_STEP`] times the previous.
+pub(crate) const DEFERRAL_COUNTER_STEPS: [u64; 3] = [1 << 16, 1 << 24, 1 << 32];
 /// The number of tracked signers above which idle signers and flows are dropped.
 const MIN_PRUNE_COUNT: usize = 16;
 
@@ -342,16 +341,10 @@ impl Context {
         }
         let is_own_invite_busy =
             own_rate.is_some_and(|rate| rate.get_load(self.now) == FlowLoad::Busy);
-        if !is_own_invite_busy && self.list_deferred_invites().next().is_some() {
-            // A ring's keys defer the other floods before they notice their own, but never that one.
-            // Endorsers accept no larger step from a guest.
-            let further_invites = self
-                .list_deferred_invites()
-                .skip(1)
-                .take(MAX_FURTHER_INVITE_COUNT);
-            let exponent =
-                further_invites.count() as u32 * u32::from(self.roles.is_member(&self.peer_id()));
-            return DEFERRAL_COUNTER_STEP * FLOOD_COUNTER_STEP.pow(exponent);
+        // A ring's keys defer the other floods before they notice their own, but never that one.
+        let deferral_steps = self.list_deferred_invites().zip(DEFERRAL_COUNTER_STEPS);
+        if !is_own_invite_busy && let Some((_, step)) = deferral_steps.last() {
+            return step;
         }
         let is_flooded = self.flows.rates.iter().any(|((flow, _), rate)| {
             rate.get_load(self.now) != FlowLoad::Normal && !self.is_own_invite(flow.get_invite())
@@ -366,11 +359,20 @@ impl Context {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::{Fixture, MEMBER};
+    use crate::fixture::{Fixture, GUEST, MEMBER};
 
     #[test]
     fn member_that_defers_two_floods_outranks_many_edits_of_keys_that_defer_one() {
-        let context = &mut Fixture::new(MEMBER, ()).context;
+        check_step_during_two_floods(MEMBER);
+    }
+
+    #[test]
+    fn guest_that_defers_two_floods_outranks_many_edits_of_keys_that_defer_one() {
+        check_step_during_two_floods(GUEST);
+    }
+
+    fn check_step_during_two_floods(key_seed: u8) {
+        let context = &mut Fixture::new(key_seed, ()).context;
         let steps = [1, 2].map(|number| {
             (context.flows.deferrals).record_evidence(
                 context.now,
@@ -380,7 +382,7 @@ mod tests {
             context.get_counter_step()
         });
         assert!(
-            steps[0] == DEFERRAL_COUNTER_STEP && steps[1] > 100 * steps[0],
+            steps[0] == DEFERRAL_COUNTER_STEPS[0] && steps[1] > 100 * steps[0],
             "{steps:?}"
         );
     }
