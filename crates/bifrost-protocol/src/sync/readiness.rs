@@ -334,6 +334,7 @@ impl Synchronizer {
         self.start_backfill(context);
         self.deposits.schedule_round(context);
         context.notify_ready();
+        context.detect_missed_floods();
         self.set_anti_entropy_timer(context);
         self.schedule_pulls(context);
     }

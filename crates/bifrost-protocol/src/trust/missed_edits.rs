@@ -2,25 +2,30 @@
 //!
 //! The meters of `flows` forget an edit within seconds, and a catch-up brings only winners. So a
 //! moderator also counts the fetched winners and their ancestors by the time that they were signed.
-//! Their sizes as pushes are unknown, so only the limit on their number applies.
+//! Their sizes as pushes are estimated from a sample of those whose parents are stored.
 
 use std::collections::BTreeMap;
 
-use bifrost_record::{PeerId, VerifiedEdit};
+use bifrost_record::{EditId, PeerId, VerifiedEdit, encode};
 
 use super::distrust::DISTRUST_DURATION;
-use super::flow_rate::Mean;
-use super::flows::{Flow, MAX_SIGNER_BYTES_PER_SECOND, MIN_SIGNER_EDIT_BYTES};
+use super::flow_rate::{BUSY_EDITS_PER_SECOND, Mean};
+use super::flows::{
+    Flow, MAX_SIGNER_BYTES_PER_SECOND, MIN_SIGNER_EDIT_BYTES, PACKET_OVERHEAD_BYTES,
+};
 use crate::Context;
+use crate::packing::AddressedEdit;
 
 const WINDOW_SECONDS: u64 = 10;
 /// Limit on the recorded edits. The oldest are dropped.
 const MAX_EDIT_COUNT: usize = 16_384;
+/// Limit on the edits of one flow that are read to estimate its size.
+const MAX_SIZE_SAMPLE_COUNT: usize = 64;
 
-/// The flow and the signer of each edit, by its Unix second and the prefix of its id.
+/// The flow, the signer and the id of each edit, by its Unix second and the prefix of its id.
 #[derive(Default)]
 pub(crate) struct MissedEdits {
-    edits: BTreeMap<(u64, u64), (Flow, PeerId)>,
+    edits: BTreeMap<(u64, u64), (Flow, PeerId, EditId)>,
     has_new_edits: bool,
 }
 
@@ -37,6 +42,7 @@ impl Context {
         let entry = (
             self.classify_edit(edit),
             self.roles.get_provenance(edit).signer,
+            edit.id(),
         );
         let missed = &mut self.flows.missed;
         missed
@@ -58,27 +64,68 @@ impl Context {
         }
         let mut seconds: Vec<_> = missed.edits.keys().map(|(second, _)| *second).collect();
         seconds.dedup();
+        // The busiest window of each busy flow: its first second, and the flow's rate in it.
+        let mut peaks = BTreeMap::<Flow, (u64, Mean)>::new();
         for first_second in seconds {
             let (means, edits_per_second) = self.flows.missed.measure_window(first_second);
             for (flow, mean) in means {
                 let other_rate = edits_per_second - mean.edits_per_second;
-                if let Some(invite) = self.find_flooding_invite(flow, mean, other_rate) {
-                    self.distrust_invite(invite);
-                    // The same edits must not prolong the distrust.
-                    (self.flows.missed.edits).retain(|_, (other, _)| *other != flow);
+                self.distrust_missed_flood(flow, mean, other_rate);
+                let peak_rate = (peaks.get(&flow))
+                    .map_or(BUSY_EDITS_PER_SECOND, |(_, peak)| peak.edits_per_second);
+                if mean.edits_per_second > peak_rate {
+                    peaks.insert(flow, (first_second, mean));
                 }
             }
         }
+        for (flow, (first_second, mut mean)) in peaks {
+            mean.bytes_per_second =
+                mean.edits_per_second * self.estimate_push_bytes(flow, first_second);
+            // The loop above has applied the limit on the number of edits.
+            self.distrust_missed_flood(flow, mean, f64::INFINITY);
+        }
+    }
+
+    fn distrust_missed_flood(&mut self, flow: Flow, mean: Mean, other_rate: f64) {
+        if let Some(invite) = self.find_flooding_invite(flow, mean, other_rate) {
+            self.distrust_invite(invite);
+            // The same edits must not prolong the distrust.
+            (self.flows.missed.edits).retain(|_, (other, ..)| *other != flow);
+        }
+    }
+
+    /// Returns the mean size as a push of the edits of `flow` in the window from `first_second`, or 0
+    /// if none in the sample has a stored parent. No edit counts more than towards its signer's rate.
+    fn estimate_push_bytes(&self, flow: Flow, first_second: u64) -> f64 {
+        let ids: Vec<_> = (self.flows.missed.list_window_edits(first_second))
+            .filter_map(|(other, _, id)| (other == flow).then_some(id))
+            .collect();
+        let read_edit = |id: &EditId| self.reader.get_edit(id).ok().flatten();
+        let sizes: Vec<_> = (ids.iter())
+            .step_by(ids.len() / MAX_SIZE_SAMPLE_COUNT + 1)
+            .filter_map(|id| {
+                let edit = read_edit(id)?;
+                let parent = read_edit(&edit.parent()?)?;
+                let packed = AddressedEdit::pack(&edit, Some(&parent), Some(&self.roles));
+                let bytes = encode(&packed).len() + PACKET_OVERHEAD_BYTES;
+                Some((bytes as f64).min(MIN_SIGNER_EDIT_BYTES))
+            })
+            .collect();
+        sizes.iter().sum::<f64>() / sizes.len().max(1) as f64
     }
 }
 
 impl MissedEdits {
+    fn list_window_edits(&self, first_second: u64) -> impl Iterator<Item = (Flow, PeerId, EditId)> {
+        let window = (first_second, 0)..(first_second + WINDOW_SECONDS, 0);
+        self.edits.range(window).map(|(_, entry)| *entry)
+    }
+
     /// Returns each flow's rate without the edits beyond their signer's rate, and the rate of all edits.
     fn measure_window(&self, first_second: u64) -> (BTreeMap<Flow, Mean>, f64) {
         let (mut means, mut signer_rates) = (BTreeMap::<Flow, Mean>::new(), BTreeMap::new());
         let (weight, mut edits_per_second) = (1.0 / WINDOW_SECONDS as f64, 0.0);
-        let window = (first_second, 0)..(first_second + WINDOW_SECONDS, 0);
-        for (_, &(flow, signer)) in self.edits.range(window) {
+        for (flow, signer, _) in self.list_window_edits(first_second) {
             edits_per_second += weight;
             let signer_rate = signer_rates.entry(signer).or_insert(0.0);
             *signer_rate += weight * MIN_SIGNER_EDIT_BYTES;

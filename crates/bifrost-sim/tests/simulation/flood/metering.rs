@@ -150,3 +150,36 @@ fn moderator_that_joined_by_the_flooding_invite_names_it() {
         "a moderator does not name its own invite"
     );
 }
+
+/// Pauses the owner of a community with too few other members for the limit on the number of edits,
+/// while 30 synopses a second are replaced by `hash_count` hashes. Returns how many invites it then names.
+fn count_invites_named_after_pause(hash_count: usize) -> usize {
+    let mut config = describe_small_ring();
+    for spec in &mut config.peers[INVITED.end..] {
+        spec.role = Role::Sybil;
+    }
+    let mut simulation = start_with_config(config);
+    simulation.partition(&[vec![0], INVITED.collect()]);
+    simulation.pause(0);
+    for number in 0..450 {
+        let author = SMALL_RING.start + number % SMALL_RING.len();
+        submit_text(&mut simulation, author, number as u64 % 20, hash_count);
+        simulation.run_for(Duration::from_secs(1) / 30);
+    }
+    simulation.run_for(Duration::from_secs(90));
+    let expected_count = simulation.get_peer(1).list_flooding_invites().len();
+    assert_eq!(expected_count, usize::from(hash_count > 1));
+    simulation.resume(0);
+    simulation.run_for(Duration::from_secs(60));
+    simulation.get_peer(0).list_flooding_invites().len()
+}
+
+#[test]
+fn returning_moderator_of_a_small_community_names_a_flood_of_large_edits() {
+    assert_eq!(count_invites_named_after_pause(32), 1);
+}
+
+#[test]
+fn returning_moderator_of_a_small_community_names_no_invite_for_many_small_edits() {
+    assert_eq!(count_invites_named_after_pause(1), 0);
+}
