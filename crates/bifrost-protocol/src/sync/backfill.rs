@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::{EditId, VideoKey};
+use bifrost_record::{Authority, EditHeaders, EditId, VerifiedEdit, VideoKey};
 
 use super::backfill_retries::BackfillRetries;
 use super::{SyncTimer, Synchronizer, Timer};
@@ -85,8 +85,18 @@ fn list_missing_parents(
     list_missing_edits(reader, key, parent_ids)
 }
 
-/// Lists those of `ids`, which are edits of the video `key`, that are not stored. An edit that is
-/// only retained is no version whose parent gets examined, so its parent takes its place.
+/// Returns whether `headers` are those of a guest's edit without an endorsement, which no history lists.
+fn is_pending_copy(headers: EditHeaders<'_>) -> bool {
+    headers.endorsement.is_none() && headers.header.authority.get_base() == Authority::Guest
+}
+
+fn needs_fetch(reader: &dyn StoreReader, id: &EditId) -> bool {
+    (reader.get_edit(id))
+        .is_ok_and(|edit| edit.is_none_or(|edit| is_pending_copy(edit.get_headers())))
+}
+
+/// Lists those of `ids`, which are edits of the video `key`, that are not stored, or only as pending
+/// copies. An edit that is only retained is no version whose parent gets examined, so this examines it.
 fn list_missing_edits(
     reader: &dyn StoreReader,
     key: VideoKey,
@@ -110,7 +120,13 @@ fn list_missing_edits(
         }
     });
     while let Some(id) = stored_ids.pop_first() {
-        match retained_parents.remove(&id).flatten() {
+        let Some(parent_id) = retained_parents.remove(&id) else {
+            continue;
+        };
+        if needs_fetch(reader, &id) {
+            missing_ids.insert(id);
+        }
+        match parent_id {
             Some(parent_id) if is_missing(&parent_id) => missing_ids.extend([parent_id]),
             parent_id => stored_ids.extend(parent_id),
         }
@@ -219,53 +235,72 @@ impl Synchronizer {
     }
 
     /// Asks `sources` in turn for `id`, and then for its missing ancestors, `max_count` in all.
+    /// `pending_copy` is the answer of an earlier source that lacks the endorsement.
     fn fetch_ancestor(
         &mut self,
         context: &mut Context,
         id: EditId,
         mut sources: Vec<LinkId>,
         max_count: usize,
+        pending_copy: Option<VerifiedEdit>,
     ) {
-        let is_needed = max_count > 0 && context.reader.get_edit(&id) == Ok(None);
+        let is_needed = max_count > 0 && needs_fetch(&*context.reader, &id);
         let Some(link) = sources.pop().filter(|_| is_needed) else {
             if is_needed {
                 self.backfill.retries.record_failure(context, id);
             }
-            return self.finish_gap(context);
+            return match pending_copy {
+                Some(edit) => self.fetch_parent_of(context, &edit, max_count - 1),
+                None => self.finish_gap(context),
+            };
         };
         self.request_version(context, link, id, move |this: &mut Self, context, edit| {
-            let Some(edit) = edit else {
-                return this.fetch_ancestor(context, id, sources, max_count);
+            let edit = match edit {
+                Some(edit) if !is_pending_copy(edit.get_headers()) => edit,
+                edit => {
+                    let pending_copy = edit.or(pending_copy);
+                    return this.fetch_ancestor(context, id, sources, max_count, pending_copy);
+                }
             };
             this.backfill.retries.remove_gap(context, id);
             if matches!(context.accept_edit(&edit), Acceptance::Superseded { .. }) {
                 context.metrics.add("archived_versions", "backfilled", 1);
                 context.record_missed_edit(&edit);
             }
-            let (reader, key) = (context.reader.clone(), edit.key());
-            let parent_ids = BTreeSet::from_iter(edit.parent());
-            context.spawn_job(
-                move || list_missing_edits(&*reader, key, parent_ids).pop(),
-                move |this: &mut Self, context, missing_id| match missing_id {
-                    Some(id) => {
-                        let sources = this.list_backfill_sources(context);
-                        this.fetch_ancestor(context, id, sources, max_count - 1)
-                    }
-                    None => this.finish_gap(context),
-                },
-            );
+            this.fetch_parent_of(context, &edit, max_count - 1);
         });
+    }
+
+    /// Fetches up to `max_count` consecutive missing ancestors of `edit`, except those that are scheduled.
+    fn fetch_parent_of(&mut self, context: &mut Context, edit: &VerifiedEdit, max_count: usize) {
+        let (reader, key) = (context.reader.clone(), edit.key());
+        let parent_ids = BTreeSet::from_iter(edit.parent());
+        context.spawn_job(
+            move || list_missing_edits(&*reader, key, parent_ids),
+            move |this: &mut Self, context, mut missing_ids| {
+                let backfill = &mut this.backfill;
+                missing_ids.retain(|id| {
+                    !backfill.retries.contains_gap(id) && !backfill.waiting_ids.contains(id)
+                });
+                let Some(id) = missing_ids.pop() else {
+                    return this.finish_gap(context);
+                };
+                backfill.waiting_ids.extend(missing_ids);
+                let sources = this.list_backfill_sources(context);
+                this.fetch_ancestor(context, id, sources, max_count, None)
+            },
+        );
     }
 
     fn finish_gap(&mut self, context: &mut Context) {
         while let Some(id) = self.backfill.waiting_ids.pop() {
             let sources = self.list_backfill_sources(context);
-            if context.reader.get_edit(&id) != Ok(None) {
+            if !needs_fetch(&*context.reader, &id) {
                 self.backfill.retries.remove_gap(context, id);
             } else if sources.is_empty() {
                 self.backfill.retries.record_failure(context, id);
             } else {
-                return self.fetch_ancestor(context, id, sources, MAX_GAP_LENGTH);
+                return self.fetch_ancestor(context, id, sources, MAX_GAP_LENGTH, None);
             }
         }
         match self.backfill.page.take() {
@@ -323,17 +358,13 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a pending copy hides the endorsed version")]
     fn ancestor_that_is_retained_only_as_a_pending_edit_is_missing() {
         let mut fixture = Fixture::new(OWNER, ());
         let edit = fixture.sign_edit(crate::fixture::GUEST, None, "Accepted elsewhere");
         fixture.context.write(Write::Retain { edit: edit.clone() });
         fixture.add_winner(OWNER, Some(&edit), "Winner");
         let ids = list_missing_parents(&*fixture.context.reader, VIDEO.compute_key(), 0, 0);
-        assert!(
-            ids == [edit.id()],
-            "known issue: a pending copy hides the endorsed version"
-        );
+        assert_eq!(ids, [edit.id()]);
     }
 
     #[test]

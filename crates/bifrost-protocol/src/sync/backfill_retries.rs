@@ -41,6 +41,10 @@ impl BackfillRetries {
         (self.0.iter()).filter_map(move |(id, (_, time))| (*time <= now).then_some(*id))
     }
 
+    pub fn contains_gap(&self, id: &EditId) -> bool {
+        self.0.contains_key(id)
+    }
+
     pub fn record_failure(&mut self, context: &mut Context, id: EditId) {
         let attempt_count = self.0.get(&id).map_or(0, |(count, _)| *count);
         if attempt_count == MAX_ATTEMPT_COUNT {

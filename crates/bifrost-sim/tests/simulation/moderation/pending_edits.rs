@@ -122,3 +122,20 @@ fn edit_that_a_rolled_back_or_removed_moderator_endorsed_returns_to_review() {
         wait_until_titles(&mut simulation, &["Pending"]);
     }
 }
+
+#[test]
+fn archive_fetches_an_accepted_version_that_it_holds_as_a_pending_copy() {
+    // The owner is an archive, and the guest needs all three other peers as custodians.
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 1, 1).with_catalog(1));
+    set_allowance_blocked(&mut simulation, true);
+    let edit = set_title(&mut simulation, 3, "Pending");
+    wait_until_queued(&mut simulation, seconds(120), &[MODERATOR], &[&edit]);
+    assert!(simulation.get_store(0).has_durable_edit(&edit));
+    simulation.stop(0);
+    decide_review(&mut simulation, MODERATOR, &edit, true).unwrap();
+    set_title(&mut simulation, 2, "Later");
+    simulation.start(0);
+    simulation.run_for(seconds(60));
+    let versions = (simulation.get_store(0).list_versions(edit.key(), 10)).unwrap();
+    assert!(versions.iter().any(|version| version.id() == edit.id()));
+}
