@@ -7,13 +7,17 @@ went to review. The same held for an invite and for the allowance.
 
 **Cause.** A signer took its unblock number only from the records in force. The rollback had suspended the block, and the undo brought it back.
 
-**Fix.** A signer also counts the suspended blocks and unblocks that it stores. Cost: each signature walks the suspended records; this was not timed.
+**Fix.** First, a signer also counted the suspended blocks and unblocks that it stores. Cost: each signature walks the suspended records; this was not timed.
+A model that tested this showed that it missed every peer that was offline from the block until the rollback, joined later or lost its disk, because suspended
+records are not replicated. A later unblock by the owner did not help either: its mask lacks the bits of the first.
 
-**What remains.** Suspended records are not replicated, so a peer that joins or loses its disk before the undo lacks them. Its edits and endorsements from
-that time still go to review. Letting the undo drop the block's number would reinstate future-dated spam, and replicating suspended records would let a
-rolled-back moderator fill every disk. I built neither.
+The owner's peer now publishes the highest number and the union of the masks of each target's suspended unblocks. If it has not within 5 s, as when it
+lacks them, every moderator's peer that has them does. The record is a reinstatement whose subject is a hash of the target, so no format changes and it
+affects the validity of nothing. It is signed after those unblocks, so a record that repeats it is too. Cost: one role record for each such target.
 
-**Test.** `undo_of_a_moderators_rollback_keeps_the_edits_of_a_member_that_it_had_blocked`.
-`undo_of_a_moderators_rollback_keeps_the_edits_of_a_wiped_member_that_it_had_blocked` is expected to fail.
+I rejected three designs. Letting the undo drop the block's number reinstates future-dated spam, and so does exempting the dates between the rollback and
+the undo. Replicating suspended records lets a rolled-back moderator fill every disk.
 
-A model that tested the fix showed that the remainder also holds for a peer that was merely offline from the block until the rollback.
+An edit still goes to review if its signer has received neither the unblock nor a summary, as it does without any rollback.
+
+**Test.** The six tests `undo_of_a_moderators_rollback_*` of `unblocks.rs`.

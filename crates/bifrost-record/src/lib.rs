@@ -62,7 +62,8 @@ pub use revocation::{
     IdPage, MAX_IDS_PER_PAGE, Reinstatement, Revocation, RevocationCommand, Target, UNBOUNDED_MS,
 };
 pub use roles::{
-    Insertion, Provenance, RevocationStatus, Role, RoleChange, RoleTable, Validity, hash_record_ids,
+    Insertion, Provenance, RevocationStatus, Role, RoleChange, RoleTable, UnblockSummary, Validity,
+    hash_record_ids,
 };
 pub use signature_cache::enable_signature_cache;
 pub use signed::{Payload, RecordKind, Signed, Verified};

@@ -242,7 +242,7 @@ fn list_suspended_rows(roles: &RoleTable) -> Vec<((u64, PeerId), Row<'_>)> {
                 rollbacks.entry(key).or_default().push(status)
             }
             Some(status) if !blocks.insert((key, status.revocation.target)) => {}
-            _ if is_preliminary_step(roles, record) => {}
+            _ if is_preliminary_step(roles, record) || roles.is_unblock_summary(record) => {}
             _ => rows.push((key, Row::Record(record))),
         }
     }
@@ -269,6 +269,7 @@ async fn list_moderation_log(
         };
         let records = (roles.get_records().values())
             .filter(|record| !is_rollback(record) && !is_preliminary_step(roles, record))
+            .filter(|record| !roles.is_unblock_summary(record))
             .filter_map(|record| {
                 let key = (record.get_timestamp_ms()?, record.get_signer()?);
                 Some((key, Row::Record(record)))

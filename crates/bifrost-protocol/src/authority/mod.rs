@@ -18,6 +18,7 @@ mod scope;
 mod signer;
 #[cfg(test)]
 mod tests;
+mod unblock_summaries;
 mod upgrade;
 mod upgrade_relay;
 
@@ -130,6 +131,7 @@ impl Component for AuthorityComponent {
             AuthorityTimer::StartPull => self.start_role_pulls(context),
             AuthorityTimer::PeriodicSummary => self.send_periodic_summary(context),
             AuthorityTimer::Relay => self.relay_withheld_winners(context),
+            AuthorityTimer::SummarizeUnblocks => self.publish_unblock_summaries(context),
             AuthorityTimer::Redeem => self.retry_redemption(context),
         }
     }
@@ -146,8 +148,12 @@ impl Component for AuthorityComponent {
                 self.keep_unlisted_decisions(context);
                 self.schedule_relay(context);
                 self.resume_blocks(context);
+                self.schedule_unblock_summaries(context);
             }
-            PeerEvent::RolesChanged => self.upgrade_next_target(context),
+            PeerEvent::RolesChanged => {
+                self.upgrade_next_target(context);
+                self.schedule_unblock_summaries(context);
+            }
             PeerEvent::PeerReachable(ref peer) => self.redeem_invite_at(context, peer),
             _ => {}
         }
@@ -250,11 +256,16 @@ impl AuthorityComponent {
         {
             return false;
         }
+        let record_count = context.roles.get_records().len();
         if let Insertion::Added(change) = Arc::make_mut(&mut context.roles).insert(record.clone()) {
             // Edits that name a grant are refused until it arrives, so the catalog has none.
             if (record.as_grant()).is_none_or(|grant| grant.authority == Authority::Unnamed) {
                 context.revalidate_catalog(&change);
             }
+        }
+        // An undo has put suspended records in force, which the peers that joined meanwhile lack.
+        if context.roles.get_records().len() > record_count + 1 {
+            self.announce_role_summary(context);
         }
         context.metrics.add("authority_records", "added", 1);
         true

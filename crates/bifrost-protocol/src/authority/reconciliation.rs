@@ -191,12 +191,13 @@ impl AuthorityComponent {
         };
         let mut ranges = vec![(all_records, summary.record_count as usize)];
         if summary.governing_hash != own_summary.governing_hash {
+            // The summary has no count of the governing records, which can be nearly all.
             ranges.push((
                 IdRange {
                     is_governing_only: true,
                     ..all_records
                 },
-                0,
+                summary.record_count as usize,
             ));
         }
         state.differing_summary = None;

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use bifrost_record::{
     Appointment, CommunityId, Grant, IdPage, IdPrefix128, Identity, InviteId, Payload, PeerId,
     PolicyChange, PolicyFields, Rate, RecordError, RecordId, Reinstatement, Revocation,
-    RevocationCommand, RoleTable, SigningContext, Target, Verified, VerifiedAuthority,
+    RevocationCommand, RoleTable, SigningContext, Target, UnblockSummary, Verified,
+    VerifiedAuthority,
 };
 
 use super::{AuthorityComponent, RevocationScope};
@@ -167,7 +168,7 @@ impl RecordSigner<'_> {
         else {
             return self.sign_cancellation(block);
         };
-        let unblock_number = match revocation.target {
+        let number = match revocation.target {
             // No record is signed under this target.
             Target::Redemption(_) => 0,
             // The date usually puts the number above the earlier ones that this peer has not received.
@@ -175,29 +176,39 @@ impl RecordSigner<'_> {
                 .max((self.context.timestamp_ms / 1000).min(MAX_UNBLOCK_SECONDS) as u32),
         };
         let until_ms = revocation.timestamp_ms.max(self.context.timestamp_ms);
-        self.sign_reinstatement(block, Some(until_ms), unblock_number)
+        let mask = match number {
+            0 => 0,
+            _ => compute_unblock_mask(&block),
+        };
+        self.sign_reinstatement(block, Some(until_ms), UnblockSummary { number, mask })
+    }
+
+    pub fn sign_unblock_summary(
+        &mut self,
+        target: Target,
+        summary: UnblockSummary,
+    ) -> Result<(), RecordError> {
+        let id = UnblockSummary::compute_subject_id(target);
+        self.sign_reinstatement(id, UnblockSummary::UNTIL_MS, summary)
     }
 
     pub fn sign_cancellation(&mut self, revocation: RecordId) -> Result<(), RecordError> {
-        self.sign_reinstatement(revocation, None, 0)
+        self.sign_reinstatement(revocation, None, UnblockSummary::default())
     }
 
     fn sign_reinstatement(
         &mut self,
         revocation: RecordId,
         until_ms: Option<u64>,
-        unblock_number: u32,
+        unblocks: UnblockSummary,
     ) -> Result<(), RecordError> {
         self.sign_record(Reinstatement {
             issuer: self.identity.peer_id(),
             authority: self.context.authority,
             revocation,
             until_ms,
-            unblock_number,
-            unblock_mask: match unblock_number {
-                0 => 0,
-                _ => compute_unblock_mask(&revocation),
-            },
+            unblock_number: unblocks.number,
+            unblock_mask: unblocks.mask,
             reason: self.reason.to_owned(),
             timestamp_ms: self.context.timestamp_ms,
         })

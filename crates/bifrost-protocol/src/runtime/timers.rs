@@ -103,6 +103,7 @@ pub(crate) enum AuthorityTimer {
     Redeem,
     /// Passes on the withheld winners that no kept list has.
     Relay,
+    SummarizeUnblocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,6 +114,7 @@ pub(crate) enum ModerationTimer {
     OfferOmissions,
     ExtendLists,
     RetryDecisions,
+    CheckAppliedEdits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

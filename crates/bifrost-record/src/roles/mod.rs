@@ -6,6 +6,7 @@
 
 mod record_set;
 mod revocations;
+mod unblocks;
 mod update;
 mod validity;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use record_set::hash_record_ids;
 use record_set::{Index, RecordSet};
 pub use revocations::RevocationStatus;
+pub use unblocks::UnblockSummary;
 pub use update::{Insertion, RoleChange};
 pub use validity::{Provenance, Validity};
 

@@ -325,29 +325,6 @@ impl RoleTable {
         })
     }
 
-    /// Lists the reinstatements for `targets` that are suspended, or whose revocation is. An undo puts
-    /// them in force again, also for the records that are signed meanwhile.
-    pub(super) fn list_suspended_reinstatements(
-        &self,
-        targets: &[Option<Target>],
-    ) -> Vec<&Reinstatement> {
-        let has_target = |record: &AuthorityRecord| {
-            (record.as_revocation()).is_some_and(|other| targets.contains(&Some(other.target)))
-        };
-        let mut reinstatements = Vec::new();
-        for record in self.list_suspended_records() {
-            if has_target(record) {
-                reinstatements.extend(self.list_reinstatements(record.id()));
-            } else if let AuthorityRecord::Reinstatement(signed) = &**record
-                && (self.find_any_record(signed.payload.revocation.into()))
-                    .is_some_and(|revocation| has_target(&revocation))
-            {
-                reinstatements.push(&signed.payload);
-            }
-        }
-        reinstatements
-    }
-
     fn list_legacy_blocks(&self, target: Target) -> impl Iterator<Item = RecordId> {
         self.legacy.blocks.list_ids(target).filter(|id| {
             !self.legacy.withdrawals.contains_key(*id) && !self.reinstatements.contains_key(*id)

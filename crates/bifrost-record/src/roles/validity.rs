@@ -191,18 +191,8 @@ impl RoleTable {
             .flat_map(|(target, is_owner_only)| self.list_target_revocations(target, is_owner_only))
             .filter(|status| status.until_ms != Some(UNBOUNDED_MS))
             .collect();
-        // This includes the unblocks of revocations whose pages have not all arrived.
-        let (number, mask) = (targets.into_iter().flatten())
-            .flat_map(|target| self.revocations.list_ids(target))
-            .flat_map(|id| self.list_reinstatements(id))
-            .chain(self.list_suspended_reinstatements(&targets))
-            .fold((0, 0), |(number, mask), unblock| {
-                (
-                    unblock.unblock_number.max(number),
-                    unblock.unblock_mask | mask,
-                )
-            });
-        context.authority = context.authority.with_unblock_number(number, mask);
+        let unblocks = self.summarize_unblocks(&targets);
+        context.authority = (context.authority).with_unblock_number(unblocks.number, unblocks.mask);
         revocations.sort_by_key(|status| status.revocation.from_ms);
         for status in revocations {
             if status.contains_timestamp(context.timestamp_ms) {

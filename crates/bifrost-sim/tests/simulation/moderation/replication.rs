@@ -6,6 +6,8 @@ use bifrost_protocol::message::Message;
 use bifrost_record::{AuthorityRecord, Grant, PeerId, Policy, Role};
 use bifrost_sim::{Simulation, SimulationConfig};
 
+use super::revocations::{get_target, roll_back_key, wait_until_titles};
+use super::rollback::{make_rollback, start_rollback_at};
 use super::*;
 
 fn make_key(number: u32) -> PeerId {
@@ -241,4 +243,49 @@ fn grant_is_pushed_only_once_it_is_durable() {
     );
     simulation.set_disk_full(0, false);
     wait_until_role(&mut simulation, seconds(2), 5, Role::Member);
+}
+
+#[test]
+fn peers_that_lack_a_suspended_rollback_get_it_at_once_after_the_undo() {
+    let mut simulation = start_community(SimulationConfig::with_roles(11, 2, 4, 2).with_catalog(1));
+    submit_edit(&mut simulation, 2, 0, "Spam");
+    wait_until_titles(&mut simulation, &["Spam"]);
+    let request = make_rollback(get_target(&simulation, 2), false);
+    start_rollback_at(&mut simulation, 1, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Video 0"]);
+    let id = roll_back_key(&mut simulation, 1, false);
+    wait_until_titles(&mut simulation, &["Spam"]);
+    for index in 5..8 {
+        simulation.wipe(index);
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 7, 0), "Spam");
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(3));
+    for index in 0..8 {
+        assert_eq!(get_title(&simulation, index, 0), "Video 0", "peer {index}");
+    }
+}
+
+#[test]
+fn returning_peer_gets_9000_governing_records() {
+    let mut simulation = start_community(SimulationConfig::with_members(12, 2));
+    simulation.stop(1);
+    for number in 0..9000 {
+        let appointment = bifrost_record::Appointment {
+            owner: simulation.get_peer_id(0),
+            moderator: simulation.get_peer_id(0),
+            reason: String::new(),
+            timestamp_ms: number,
+        };
+        let signed = (simulation.get_identity(0)).sign(&simulation.get_community(), appointment);
+        let record = AuthorityRecord::Appointment(signed.unwrap().into_signed());
+        (simulation.call(0, |peer| peer.submit_authority_record(record))).unwrap();
+        if number % 100 == 99 {
+            simulation.run_for(Duration::from_millis(5));
+        }
+    }
+    simulation.start(1);
+    wait_until_converged(&mut simulation);
 }

@@ -200,7 +200,7 @@ fn edit_after_two_unblocks_without_masks_has_the_earlier_encoding_and_is_valid()
 
 /// Returns the title after the undo of a rollback of moderator 1, which had blocked member 3 before
 /// `unblocker` unblocked it. The member edits between the rollback and the undo, after `prepare_member`.
-pub(super) fn edit_while_a_block_is_suspended(
+fn edit_while_a_block_is_suspended(
     unblocker: usize,
     prepare_member: fn(&mut Simulation, usize),
 ) -> String {
@@ -229,4 +229,90 @@ fn undo_of_a_moderators_rollback_keeps_the_edits_of_a_member_that_it_had_blocked
             "Honest"
         );
     }
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_keeps_the_edits_of_a_wiped_member_that_it_had_blocked() {
+    for unblocker in [1, 0] {
+        assert_eq!(
+            edit_while_a_block_is_suspended(unblocker, Simulation::wipe),
+            "Honest"
+        );
+    }
+}
+
+/// Returns the title after the undo of a rollback of moderator 1. Each of `issuers` has blocked and
+/// unblocked `target` while peer 4, which signs or endorses the edit of `author`, was offline.
+fn edit_after_missed_unblocks(
+    get_blocked_target: fn(&Simulation) -> Target,
+    issuers: &[usize],
+    author: usize,
+    is_owner_isolated: bool,
+) -> String {
+    let mut simulation = start_community(SimulationConfig::with_roles(9, 3, 2, 1).with_catalog(1));
+    let target = get_blocked_target(&simulation);
+    simulation.stop(4);
+    if is_owner_isolated {
+        simulation.partition(&[vec![0], (1..6).collect()]);
+    }
+    for &issuer in issuers {
+        (simulation.call(issuer, |peer| peer.block_target(target, ""))).unwrap();
+        simulation.run_for(seconds(10));
+        (simulation.call(issuer, |peer| peer.unblock_target(target, ""))).unwrap();
+        simulation.run_for(seconds(10));
+    }
+    let id = roll_back_key(&mut simulation, 1, true);
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    (0..4).for_each(|index| simulation.stop(index));
+    simulation.start(3);
+    simulation.start(4);
+    simulation.run_for(seconds(300));
+    simulation.stop(3);
+    submit_chain(&mut simulation, 0, &[(author, "Honest")]);
+    (0..4).for_each(|index| simulation.start(index));
+    wait_until_converged(&mut simulation);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(120));
+    get_title(&simulation, 3, 0)
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_keeps_the_edit_of_a_member_that_missed_one_or_two_unblocks() {
+    for issuers in [&[1][..], &[1, 0], &[0, 1], &[1, 1]] {
+        let title =
+            edit_after_missed_unblocks(|simulation| get_target(simulation, 4), issuers, 4, false);
+        assert_eq!(title, "Honest", "issuers {issuers:?}");
+    }
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_keeps_an_endorsement_after_a_missed_unblock_of_the_allowance() {
+    let title = edit_after_missed_unblocks(|_| Target::GuestAllowance, &[1], 5, false);
+    assert_eq!(title, "Honest");
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_keeps_an_edit_after_an_unblock_that_the_owner_also_missed() {
+    let title = edit_after_missed_unblocks(|simulation| get_target(simulation, 4), &[1], 4, true);
+    assert_eq!(title, "Honest");
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_revokes_the_future_dated_edit_that_its_block_covered() {
+    let mut simulation = start_community(SimulationConfig::with_roles(10, 2, 4, 0).with_catalog(1));
+    let target = get_target(&simulation, 3);
+    simulation.set_clock_offset(3, DAY_MS);
+    simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5]]);
+    submit_edit(&mut simulation, 3, 0, "Spam");
+    (simulation.call(1, |peer| peer.block_target(target, ""))).unwrap();
+    (simulation.call(1, |peer| peer.unblock_target(target, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.heal();
+    wait_until_titles(&mut simulation, &["Video 0"]);
+    let id = roll_back_key(&mut simulation, 1, false);
+    wait_until_titles(&mut simulation, &["Spam"]);
+    simulation.run_for(seconds(60));
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    wait_until_titles(&mut simulation, &["Video 0"]);
 }
