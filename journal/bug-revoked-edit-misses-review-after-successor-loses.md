@@ -7,6 +7,9 @@ change is in no text, reads as `revoked`, and is in no review queue.
 
 **Cause.** Holders offer no revoked edit on which the winner builds. They decide that once, in the revalidation after the role change.
 
-**Fix.** Open; none was tried. Holders would have to keep a note of each such edit, and look again whenever its video gets a new winner.
+**Fix.** Holders store a row for such a video for 30 days, with the last winner that is known to build on its revoked edits. They also do so when an
+offer ends because a successor has arrived. A new winner that is a child of that one only updates the row. After any other, they examine the video again.
+A pull brings only winners, so they first fetch the missing ancestors; otherwise every holder that was offline would offer the edit. If no peer has those
+ancestors, the edit goes to review. Cost: one small write for each new winner of such a video, and one history request after an absence; neither was timed.
 
-**Test.** Expected to fail: `demoted_members_edit_reaches_review_once_its_successor_is_outranked`.
+**Test.** `demoted_members_edit_reaches_review_once_its_successor_is_outranked`, `returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds`.

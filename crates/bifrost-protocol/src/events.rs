@@ -135,6 +135,8 @@ pub(crate) enum PeerEvent {
     // For `moderation`.
     /// Asks to offer the stored edit to the moderators.
     ReviewNeeded(VerifiedEdit),
+    /// The video's winner builds on a revoked edit that would otherwise need a review.
+    AppliedEditFound(VideoKey),
     /// A revoked list may omit this stored edit.
     OmittedEditFound(VerifiedEdit),
 

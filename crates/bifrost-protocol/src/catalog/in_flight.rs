@@ -17,23 +17,51 @@ use bifrost_catalog::remaining::{is_revoked, read_version};
 /// Limit on the edits of one video that a peer offers after one role change; the lowest go first.
 const MAX_OFFERED_COUNT: usize = 200;
 
-/// Lists the revoked edits of `key` that belong in review.
-pub(crate) fn list_unjudged_edits(
+/// The revoked edits of one video that no moderator has judged.
+#[derive(Default)]
+pub(crate) struct UnjudgedEdits {
+    /// Those on which the winner is not known to build.
+    pub edits: Vec<VerifiedEdit>,
+    /// Whether the winner builds on any other.
+    pub has_applied_edit: bool,
+    /// The winner, and those of its ancestors that are known or that a known one names.
+    pub ancestor_ids: Vec<EditId>,
+    /// The oldest known ancestor and its parent, if that parent can build on one of `edits`.
+    pub gap: Option<(Rank, EditId)>,
+}
+
+/// Finds the revoked edits of `key` that belong in review. `fetched` are further versions of it.
+pub(crate) fn find_unjudged_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     key: VideoKey,
-) -> Result<Vec<VerifiedEdit>, StoreError> {
-    let versions = read_versions(reader, key, usize::MAX)?;
-    let candidates = select_reviewable_copies(roles, &versions);
+    fetched: &[VersionSummary],
+) -> Result<UnjudgedEdits, StoreError> {
+    let mut versions = read_versions(reader, key, usize::MAX)?;
+    let stored_count = versions.len();
+    versions.extend_from_slice(fetched);
+    let mut candidates = select_reviewable_copies(roles, &versions[..stored_count]);
     if candidates.is_empty() {
-        return Ok(Vec::new());
+        return Ok(UnjudgedEdits::default());
     }
     let applied_ids = list_applied_changes(roles, &versions);
-    Ok((candidates.into_values())
-        .filter(|version| !applied_ids.contains(&get_change_id(version)))
-        .filter_map(|version| read_version(reader, version).ok())
-        .take(MAX_OFFERED_COUNT)
-        .collect())
+    let candidate_count = candidates.len();
+    candidates.retain(|_, version| !applied_ids.contains(&get_change_id(version)));
+    let by_id = index_versions(&versions);
+    let ancestors = Vec::from_iter(iter_ancestors(&by_id, find_winner_id(roles, &versions)));
+    let gap = (ancestors.last()).and_then(|last| Some((last.rank, last.header.payload.parent?)));
+    let min_rank = candidates.keys().next().copied();
+    Ok(UnjudgedEdits {
+        has_applied_edit: candidates.len() < candidate_count,
+        ancestor_ids: (ancestors.iter().map(|version| version.rank.id))
+            .chain(gap.map(|(_, id)| id))
+            .collect(),
+        gap: gap.filter(|(rank, _)| min_rank.is_some_and(|min_rank| min_rank < *rank)),
+        edits: (candidates.into_values())
+            .filter_map(|version| read_version(reader, version).ok())
+            .take(MAX_OFFERED_COUNT)
+            .collect(),
+    })
 }
 
 /// Selects one copy of each revoked edit among `versions` that belongs in review. A custodian also
@@ -133,22 +161,36 @@ fn get_change_id(version: &VersionSummary) -> EditId {
     reapplication.map_or(version.rank.id, |reapplication| reapplication.original)
 }
 
+fn index_versions(versions: &[VersionSummary]) -> BTreeMap<EditId, &VersionSummary> {
+    BTreeMap::from_iter(versions.iter().map(|version| (version.rank.id, version)))
+}
+
+fn find_winner_id(roles: &RoleTable, versions: &[VersionSummary]) -> Option<EditId> {
+    let valid = (versions.iter()).filter(|version| !is_revoked(roles, version.get_headers()));
+    Some(valid.map(|version| version.rank).max()?.id)
+}
+
+/// Iterates over the version `first_id` and its ancestors, until one is not in `by_id`.
+fn iter_ancestors<'a>(
+    by_id: &'a BTreeMap<EditId, &VersionSummary>,
+    first_id: Option<EditId>,
+) -> impl Iterator<Item = &'a VersionSummary> {
+    let get_version = |id: Option<EditId>| by_id.get(&id?).copied();
+    std::iter::successors(get_version(first_id), move |version| {
+        get_version(version.header.payload.parent)
+    })
+}
+
 /// Lists the change ids of the highest valid one of `versions`, and of its ancestors. A reapplication
 /// also repeats the edits of its author on which its original directly builds, unless their
 /// protection differs.
 fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<EditId> {
-    let by_id = BTreeMap::from_iter(versions.iter().map(|version| (version.rank.id, version)));
-    let iter_ancestors = |first_id: Option<EditId>| {
-        std::iter::successors(first_id.and_then(|id| by_id.get(&id)), |version| {
-            by_id.get(&version.header.payload.parent?)
-        })
-    };
-    let valid = (versions.iter()).filter(|version| !is_revoked(roles, version.get_headers()));
-    let winner_rank = valid.map(|version| version.rank).max();
+    let by_id = index_versions(versions);
     let mut ids = BTreeSet::new();
-    for version in iter_ancestors(winner_rank.map(|rank| rank.id)) {
+    for version in iter_ancestors(&by_id, find_winner_id(roles, versions)) {
         let header = &version.header.payload;
         for repeated in iter_ancestors(
+            &by_id,
             header
                 .reapplication
                 .map(|reapplication| reapplication.original),

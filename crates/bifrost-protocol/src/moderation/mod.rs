@@ -20,7 +20,9 @@
 //! | `14` | the lead of this peer's clock over its neighbors' |
 //! | `15`, edit id | the time at which this guest's pending edit was outranked without a decision |
 //! | `16`, edit id | the time at which the owner's peer received its rejection, without holding the edit |
+//! | `17`, video key | the key, the time from which its winner builds on a revoked edit, and the last winner known to do so |
 
+mod applied_edits;
 mod decision;
 mod decision_polling;
 mod enforcement;
@@ -57,6 +59,7 @@ const ENFORCEMENT_PREFIX: u8 = 12;
 const OMISSION_PREFIX: u8 = 13;
 const OUTRANKED_PREFIX: u8 = 15;
 const REJECTION_ARRIVAL_PREFIX: u8 = 16;
+const APPLIED_PREFIX: u8 = 17;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -70,6 +73,7 @@ pub(crate) struct Moderation {
     /// The epoch, and the number of role records other than grants, that all of the above reflect.
     applied_roles: (u64, usize),
     omissions: omissions::OmissionState,
+    applied_edits: applied_edits::AppliedEdits,
     polling: decision_polling::PollingState,
     /// The videos whose winners may be rejected edits.
     rejected_winners: std::collections::BTreeSet<bifrost_record::VideoKey>,
@@ -86,6 +90,7 @@ impl Component for Moderation {
         self.apply_revocations_to_review(context);
         self.load_enforcements(context)?;
         self.load_own_rejections(context)?;
+        self.load_applied_edits(context)?;
         self.load_submissions(context)
     }
 
@@ -135,6 +140,7 @@ impl Component for Moderation {
             ModerationTimer::EnforceRejections => self.enforce_rejections(context),
             ModerationTimer::OfferOmissions => self.run_omission_round(context),
             ModerationTimer::RetryDecisions => self.retry_deferred_decisions(context),
+            ModerationTimer::CheckAppliedEdits => self.check_applied_edits(context),
             ModerationTimer::ExtendLists => self.extend_lists(context),
         }
     }
@@ -154,6 +160,7 @@ impl Component for Moderation {
             PeerEvent::PeerReachable(ref peer) => self.send_moderation_backlog(context, peer),
             PeerEvent::WinnerStaged(ref edit, _) => {
                 self.handle_winner_for_review(context, edit);
+                self.handle_winner_for_applied_edits(context, edit);
                 if enforcement::is_rejected_winner(context, edit) {
                     self.schedule_enforcement(context, edit.key());
                 }

@@ -126,8 +126,10 @@ fn is_offered(context: &mut Context, edit: &VerifiedEdit) -> bool {
 impl Moderation {
     /// Offers `edit`, which this peer stores, for review until it is decided or outranked.
     pub(crate) fn submit_for_review(&mut self, context: &mut Context, edit: &VerifiedEdit) {
-        if is_decided(context, edit) || !is_offered(context, edit) {
+        if is_decided(context, edit) {
             return;
+        } else if !is_offered(context, edit) {
+            return self.track_if_applied(context, edit);
         }
         let key = make_review_key(PROPOSAL_PREFIX, &edit.id().0);
         // Custody submits the waiting edits of other authors again after a restart.
@@ -240,6 +242,8 @@ impl Moderation {
                     ..Submission::new(context, &edit)
                 };
                 self.insert_submission(context, submission);
+            } else {
+                self.track_if_applied(context, &edit);
             }
         }
     }
@@ -307,6 +311,9 @@ impl Moderation {
         for (change_id, id) in
             Vec::from_iter(ended.map(|submission| (submission.change_id, submission.rank.id)))
         {
+            if let Ok(Some(edit)) = context.read_offered_edit(&id) {
+                self.track_if_applied(context, &edit);
+            }
             self.remove_submission(context, &change_id);
             self.track_outranked_edit(context, &id);
         }

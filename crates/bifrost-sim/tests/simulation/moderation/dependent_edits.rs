@@ -346,3 +346,67 @@ fn edit_of_a_fix_from_the_wait_for_a_paused_neighbor_stays_after_the_rollback() 
     );
     assert_eq!(get_title(&simulation, 0, 1), "Honest");
 }
+
+const RIVAL: usize = 1;
+
+/// Demotes member 2 while its edit is in flight. Member 3 builds on that edit, before or after the
+/// demotion reaches the holders. [`RIVAL`] stays cut off with three edits of its own.
+fn demote_below_a_successor(is_successor_late: bool) -> (Simulation, VerifiedEdit) {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 7).with_catalog(1));
+    simulation.partition(&[vec![0], vec![RIVAL], (2..7).collect()]);
+    let edit = change_body(&mut simulation, 2, |body| body.synopsis += " More.");
+    if is_successor_late {
+        simulation.partition(&[vec![0], vec![RIVAL], vec![3], vec![2, 4, 5, 6]]);
+    }
+    let successor = add_tag(&mut simulation, 3, "noir");
+    for title in ["First", "Second", "Third"] {
+        set_title(&mut simulation, RIVAL, title);
+    }
+    (simulation.call(0, |peer| peer.set_role(edit.author(), Role::Guest))).unwrap();
+    if is_successor_late {
+        simulation.partition(&[vec![RIVAL], vec![3], vec![0, 2, 4, 5, 6]]);
+        wait_until_queued(&mut simulation, seconds(300), &[0], &[&edit]);
+    }
+    simulation.partition(&[vec![RIVAL], [0].into_iter().chain(2..7).collect()]);
+    simulation.wait_until(seconds(300), "the successor", |simulation| {
+        simulation.is_showing(0, &successor)
+    });
+    simulation.run_for(seconds(if is_successor_late { 900 } else { 30 }));
+    assert!(list_queue(&simulation, 0).is_empty());
+    (simulation, edit)
+}
+
+#[test]
+fn demoted_members_edit_reaches_review_once_its_successor_is_outranked() {
+    for (is_successor_late, is_restarted) in [(false, false), (false, true), (true, false)] {
+        let (mut simulation, edit) = demote_below_a_successor(is_successor_late);
+        if is_successor_late {
+            // These have never offered the edit, or may still offer it.
+            [2, 3].into_iter().for_each(|index| simulation.stop(index));
+        }
+        for index in (2..7).filter(|_| is_restarted) {
+            simulation.kill(index);
+            simulation.start(index);
+        }
+        simulation.heal();
+        accept_edits(&mut simulation, &[&edit]);
+        let body = get_body(&simulation, 0);
+        assert_eq!(body.title, "Third");
+        assert_eq!(body.synopsis, edit.body.synopsis);
+    }
+}
+
+#[test]
+fn returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds() {
+    let (mut simulation, _) = demote_below_a_successor(false);
+    simulation.stop(RIVAL);
+    simulation.stop(6);
+    // The owner's peer examines fewer versions when it admits an edit.
+    for number in 0..80 {
+        set_title(&mut simulation, 4, &format!("Title {number}"));
+    }
+    simulation.start(6);
+    simulation.run_for(seconds(900));
+    assert!(simulation.is_converged());
+    assert!(list_queue(&simulation, 0).is_empty());
+}
