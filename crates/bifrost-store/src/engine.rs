@@ -12,6 +12,7 @@ use crate::error::{convert_io_error, convert_read_error};
 use crate::frame::{Frame, shorten_id};
 use crate::index::{Index, Key};
 use crate::log::{Address, Location, Log, encode_frame, list_segments};
+use crate::segment_lengths::SegmentLengths;
 use crate::totals::{Fingerprints, Replacement, Totals};
 use crate::transaction::Transaction;
 
@@ -230,9 +231,10 @@ impl Checkpoint {
         Ok(())
     }
 
-    /// Flushes the sealed memtables, then replaces the file.
+    /// Flushes the sealed memtables, then replaces the `segments` and `checkpoint` files.
     pub fn write_file(&self, log: &Log, index: &Index) -> Result<(), StoreError> {
         index.flush_memtables()?;
+        SegmentLengths::from_totals(&self.totals).write_file(log)?;
         let packable_sizes = Vec::from_iter(
             self.totals
                 .segments

@@ -33,6 +33,7 @@ mod read_filter;
 mod recovery;
 mod scrub;
 mod search;
+mod segment_lengths;
 mod short_version;
 mod staged_reader;
 mod staging;

@@ -15,6 +15,7 @@ use crate::error::convert_io_error;
 use crate::index::Index;
 use crate::recovery::{Recovery, list_recovered_segments, report_unreadable_sector};
 use crate::scrub::Scrub;
+use crate::segment_lengths::SegmentLengths;
 use crate::staging::Shared;
 
 /// The delay after a failure, and the interval of the check for corruption that a reader found.
@@ -244,6 +245,7 @@ impl Maintenance<'_, '_> {
             options,
             // This also removes the frames of a failed append.
             durable_end: engine.appender.prepare_append().map_err(convert_io_error)?,
+            expected_segments: SegmentLengths::from_totals(&engine.totals),
             has_lost_frames: false.into(),
             skips_unreadable_frames: (self.unreadable_since)
                 .is_some_and(|time| time.elapsed() >= UNREADABLE_TIMEOUT),

@@ -19,6 +19,7 @@ use crate::frame::{Frame, WinnerEntry};
 use crate::index::{Index, Key, get_key_suffix};
 use crate::log::{Address, Log, Scanned, list_segments};
 use crate::positions::{list_unlisted_winners, repair_positions, request_position_check};
+use crate::segment_lengths::SegmentLengths;
 use crate::staging::Shared;
 use crate::transaction::Transaction;
 
@@ -37,6 +38,8 @@ pub(crate) struct Recovery<'a> {
     pub options: &'a StoreOptions,
     /// Invalid bytes before this address are corruption. From it on, they are a torn tail.
     pub durable_end: Address,
+    /// The segments that a rebuild must find. All later ones must follow them without a gap.
+    pub expected_segments: SegmentLengths,
     /// Whether frames that were durable have been found missing or corrupt.
     pub has_lost_frames: Cell<bool>,
     /// Whether a rebuild leaves out unreadable frames. Otherwise it fails with [`report_unreadable_sector`].
@@ -50,6 +53,16 @@ enum Mode {
     Replay,
     /// They are looked up again.
     Rebuild,
+}
+
+impl Mode {
+    /// A gap in the log ends a replay, and a rebuild continues after it.
+    fn filter_gap(self, result: Result<(), StoreError>) -> Result<(), StoreError> {
+        match (self, result) {
+            (Self::Rebuild, Err(StoreError::Corrupt(_))) => Ok(()),
+            (_, result) => result,
+        }
+    }
 }
 
 pub(crate) fn recover_store(
@@ -67,12 +80,14 @@ pub(crate) fn recover_store(
         community: format.community,
         options: &options,
         durable_end: appender.end,
+        expected_segments: SegmentLengths::read_file(&log),
         has_lost_frames: false.into(),
         skips_unreadable_frames: true,
     };
     let mut previous_index = None;
     let mut replay_bytes = 0;
     let replayed = Checkpoint::read_file(&log).and_then(|mut checkpoint| {
+        recovery.expected_segments = SegmentLengths::from_totals(&checkpoint.totals);
         if checkpoint.totals.log_end.segment == appender.end.segment {
             recovery.durable_end = recovery.durable_end.max(checkpoint.totals.log_end);
         }
@@ -191,6 +206,10 @@ impl Recovery<'_> {
             // A crash must not leave an old checkpoint beside an incomplete index of its generation.
             Checkpoint::delete_file(self.log)?;
         }
+        if let Some(segment) = self.expected_segments.find_truncated_segment(self.log)? {
+            tracing::warn!(segment, "a log segment is missing or truncated");
+            self.has_lost_frames.set(true);
+        }
         let readable_segments = list_recovered_segments(self.log)?;
         let index = Index::create(&self.log.directory, checkpoint.index_generation)?;
         self.apply_log(&index, &mut checkpoint, Mode::Rebuild)?;
@@ -223,8 +242,8 @@ impl Recovery<'_> {
         for segment in
             segments.filter(|segment| (start.segment..=self.durable_end.segment).contains(segment))
         {
-            if mode == Mode::Replay && segment > start.segment {
-                self.check_segment_start(segment, checkpoint.totals.log_end)?;
+            if segment > self.expected_segments.get_last_segment() {
+                mode.filter_gap(self.check_segment_start(segment, checkpoint.totals.log_end))?;
             }
             let mut scanner = self
                 .log
@@ -254,8 +273,8 @@ impl Recovery<'_> {
             }
         }
         let log_end = &mut checkpoint.totals.log_end;
-        if mode == Mode::Replay && self.durable_end.offset > 0 && *log_end < self.durable_end {
-            return Err(self.report_lost_frames("the log is truncated".into()));
+        if self.durable_end.offset > 0 && *log_end < self.durable_end {
+            mode.filter_gap(Err(self.report_lost_frames("the log is truncated".into())))?;
         }
         *log_end = self.durable_end.max(*log_end);
         Ok(())

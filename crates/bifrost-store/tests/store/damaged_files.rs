@@ -142,20 +142,79 @@ fn winners_of_two_restored_histories_are_all_in_the_list_of_changes() {
     }
 }
 
+/// Returns whether a start changes the disk marker of a copy of `directory`, after `damage_store`
+/// and the deletion of the files whose names start with one of `prefixes`.
+fn is_loss_detected(directory: &Path, prefixes: &[&str], damage_store: impl Fn(&Path)) -> bool {
+    let copy = copy_store(directory);
+    let marker = read_disk_marker(copy.path());
+    damage_store(copy.path());
+    for path in list_files(copy.path()) {
+        let name = path.strip_prefix(copy.path()).unwrap().to_str().unwrap();
+        if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    drop(open_store(copy.path(), BUDGET_BYTES));
+    read_disk_marker(copy.path()) != marker
+}
+
+fn assert_lost_segments_are_detected(directory: &Path, prefixes: &[&str]) {
+    assert!(
+        !is_loss_detected(directory, prefixes, |_| {}),
+        "{prefixes:?}"
+    );
+    for index in 0..list_segments(directory).len() - 1 {
+        let delete_segment = |path: &Path| fs::remove_file(&list_segments(path)[index]).unwrap();
+        let empty_segment = |path: &Path| fs::write(&list_segments(path)[index], []).unwrap();
+        assert!(
+            is_loss_detected(directory, prefixes, delete_segment)
+                && is_loss_detected(directory, prefixes, empty_segment),
+            "segment at index {index}, without {prefixes:?}"
+        );
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: a rebuild without a checkpoint misses a lost segment")]
 fn rebuild_without_a_checkpoint_detects_a_lost_segment() {
     let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(5, 100));
-    let path = directory.path();
-    extend_store(path, &mut model, 1500);
-    let (marker, segments) = (read_disk_marker(path), list_segments(path));
-    assert!(segments.len() > 2);
-    fs::remove_file(&segments[1]).unwrap();
-    fs::remove_file(path.join("checkpoint")).unwrap();
-    drop(open_store(path, BUDGET_BYTES));
-    assert_ne!(
-        read_disk_marker(path),
-        marker,
-        "known issue: a rebuild without a checkpoint misses a lost segment"
-    );
+    extend_store(directory.path(), &mut model, 1500);
+    assert!(list_segments(directory.path()).len() > 2);
+    for prefixes in [
+        &["checkpoint"][..],
+        &["index-"],
+        &["checkpoint", "segments"],
+    ] {
+        assert_lost_segments_are_detected(directory.path(), prefixes);
+    }
+}
+
+#[test]
+fn rebuild_distinguishes_a_lost_segment_from_a_cleaned_one() {
+    use bifrost_catalog::store::{Table, Write};
+
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(5, 100));
+    extend_store(directory.path(), &mut model, 700);
+    let mut opened = open_store(directory.path(), BUDGET_BYTES);
+    for _ in 0..100 {
+        opened.store.write(Write::Metadata {
+            table: Table::Application,
+            key: b"overwritten".to_vec(),
+            value: Some(vec![0; 8192]),
+        });
+        opened.handle.flush(TIMEOUT).unwrap();
+    }
+    crate::wait_until("two segments are cleaned", || {
+        opened.reader.get_metrics().cleaned_segment_count > 1
+    });
+    opened.handle.close(TIMEOUT).unwrap();
+    assert!(list_segments(directory.path()).len() > 1);
+    for prefixes in [&["checkpoint"][..], &["index-"], &["index-", "segments"]] {
+        assert_lost_segments_are_detected(directory.path(), prefixes);
+    }
+    // Without both lists, a cleaned segment counts as lost.
+    assert!(is_loss_detected(
+        directory.path(),
+        &["checkpoint", "segments"],
+        |_| {}
+    ));
 }
