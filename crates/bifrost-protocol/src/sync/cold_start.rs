@@ -28,7 +28,7 @@ type KeyPrefix = [u8; 4];
 pub(super) struct ColdStart {
     pub is_waiting: bool,
     started_at: Option<Instant>,
-    /// When a trusted neighbor last added to `reached`.
+    /// When `reached` last grew. A guest can be the only path to a member, so its lists count too.
     progress_at: Instant,
     announced_at: Instant,
     reached: BTreeSet<KeyPrefix>,
@@ -92,7 +92,7 @@ impl Synchronizer {
             let cold_start = &mut self.cold_start;
             let previous_count = cold_start.reached.len();
             (cold_start.reached).extend(list_tracked_members(context).filter(is_reached));
-            if cold_start.reached.len() > previous_count && context.is_trusted(&state.peer) {
+            if cold_start.reached.len() > previous_count {
                 cold_start.progress_at = context.now;
             }
         }

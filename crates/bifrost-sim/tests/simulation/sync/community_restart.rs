@@ -75,3 +75,23 @@ fn wait_for_members_ends_although_others_keep_returning() {
     }
     assert!(simulation.is_ready(4));
 }
+
+#[test]
+fn wait_continues_if_only_a_guest_reports_the_return_of_a_member() {
+    const GUEST: usize = 7;
+    let mut config = SimulationConfig::with_roles(1, 1, 6, 1).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    (0..8).for_each(|index| simulation.stop(index));
+    simulation.partition(&[vec![4], vec![5], vec![6]]);
+    for index in [4, 5, GUEST] {
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(30));
+    simulation.start(6);
+    simulation.run_for(seconds(10));
+    assert!(simulation.list_neighbors(GUEST).contains(&6) && !simulation.is_ready(4));
+    simulation.run_for(seconds(30));
+    assert!(!simulation.is_ready(4));
+    assert_current_when_ready(&mut simulation, 4, seconds(30), &[]);
+}
