@@ -3,22 +3,28 @@
 //! Fingerprints cover only winners. A peer that lacked such a generation would show the video's next
 //! description under a lower version than the revoked one that it had shown.
 
+use std::time::Duration;
+
 use bifrost_record::{VideoKey, decode};
 
 use super::Synchronizer;
 use super::pull::{PullId, STORE_RETRY_DELAY, check_response};
+use super::schedule::LinkSchedule;
 use crate::message::sync::{DiskState, MAX_ABSENCES_PER_PAGE, Request};
 use crate::message::voucher::GenerationClaim;
 use crate::runtime::MetadataTable;
 use crate::store::{AbsencePage, Table};
-use crate::{Context, LinkId};
+use crate::{Context, Instant, LinkId};
 
 /// Limit on the pages from one neighbor: 2 million absences.
 const MAX_PAGE_COUNT: usize = 1024;
 /// Limit on the absences that one start with an intact disk stores, because none can be verified.
 const MAX_UNCONFIRMED_COUNT: usize = 1 << 16;
-/// Limit on the revocations that restart the listings of one process, so that a recovery ends.
+/// Limit on the revocations that restart the listings of one recovery, so that it ends.
 const MAX_RESTART_COUNT: usize = 4;
+/// How long one recovery waits for partners that lack a revocation, and how often it pulls from them.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(30);
+const PULL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 const EPOCHS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
 const READY_EPOCH_KEY: &[u8] = b"ready_epoch";
@@ -31,6 +37,14 @@ pub(super) struct AbsenceRecovery {
     /// The epoch at the last role change, and how often a higher one has restarted the listings.
     epoch: u64,
     restart_count: usize,
+    /// When a pull of this recovery first ended with a revoked edit.
+    first_refusal_at: Option<Instant>,
+}
+
+impl AbsenceRecovery {
+    pub fn reset_limits(&mut self) {
+        (self.restart_count, self.first_refusal_at) = (0, None);
+    }
 }
 
 /// The progress of the listing on one link. It continues across pulls.
@@ -90,6 +104,22 @@ impl Synchronizer {
         self.absence_recovery.restart_count += usize::from(has_restarted);
     }
 
+    /// Returns whether the pull on `link`, which has fetched a revoked edit, is repeated. This peer
+    /// may have shown that edit, and the neighbor has the next generation only after the revocation.
+    pub(super) fn repeat_outdated_pull(&mut self, context: &Context, link: LinkId) -> bool {
+        let first_refusal_at = &mut self.absence_recovery.first_refusal_at;
+        if context.status.disk == DiskState::Replaced
+            && context.now - *first_refusal_at.get_or_insert(context.now) < REVOCATION_TIMEOUT
+            && let Some(state) = self.links.get_mut(&link)
+        {
+            state.absences = AbsenceListing::default();
+            state.schedule = LinkSchedule::new(context.now + PULL_RETRY_DELAY);
+            self.readiness.remove_partner(&state.peer);
+            return true;
+        }
+        false
+    }
+
     /// Returns whether this peer may have shown a description that a revocation has since removed,
     /// and have lost its generation. A disk that seems intact may be a restored block device, which
     /// lacks such a generation only if it also lacks the revocation.
@@ -99,7 +129,7 @@ impl Synchronizer {
             DiskState::Replaced => epoch > 0,
             DiskState::New => false,
             DiskState::Intact => {
-                self.has_run_on_store
+                context.config.sync.disk_marker.is_some()
                     && !context.has_been_ready()
                     && epoch > self.absence_recovery.ready_epoch
             }

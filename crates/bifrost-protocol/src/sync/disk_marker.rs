@@ -136,6 +136,7 @@ impl Synchronizer {
         context.repeat_revalidations();
         (self.extended_sync_started_at, self.observing_since) = (None, None);
         self.streamed_at = None;
+        self.absence_recovery.reset_limits();
         self.restart_syncing(context);
         for link in context.list_link_ids() {
             if let Some(state) = self.links.get_mut(&link) {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bifrost_record::{InviteId, RecordError, VerifiedEdit};
+use bifrost_record::{InviteId, RecordError, Validity, VerifiedEdit};
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
 use rand::RngExt;
@@ -100,6 +100,8 @@ pub(super) struct Pull {
     pub bytes_per_edit: usize,
     pub justified_bytes: usize,
     pub refused_bytes: usize,
+    /// Whether a source has served a winner that is revoked here.
+    pub has_revoked_edit: bool,
     /// The winners that all pulls had fetched when this one last had ranges and was refused the lease.
     fetched_count_at_refusal: Option<u64>,
     /// Whether the ranges stayed queued at that refusal.
@@ -184,6 +186,7 @@ impl Synchronizer {
             bytes_per_edit: 0,
             justified_bytes: 0,
             refused_bytes: 0,
+            has_revoked_edit: false,
             fetched_count_at_refusal: None,
             has_kept_ranges: false,
         };
@@ -413,8 +416,9 @@ impl Synchronizer {
                 }
                 Acceptance::AlreadyWinner => "duplicate",
                 Acceptance::Superseded { .. } => "superseded",
-                Acceptance::Refused(_) => {
+                Acceptance::Refused(validity) => {
                     pull.refused_bytes += serialized_size(&*edit).unwrap_or(0);
+                    pull.has_revoked_edit |= validity == Validity::Revoked;
                     self.record_refused_edit(context, id.link, edit);
                     "refused"
                 }

@@ -344,8 +344,9 @@ impl Synchronizer {
         if pull.is_catch_up && pull.won_count > 0 {
             self.schedule_advertisement(context, None);
         }
+        let is_repeated = pull.has_revoked_edit && self.repeat_outdated_pull(context, id.link);
         match result {
-            Ok(()) if matches!(pull.scope, Scope::Advertised(_)) => {}
+            Ok(()) if is_repeated || matches!(pull.scope, Scope::Advertised(_)) => {}
             Ok(()) => {
                 self.record_reconciled_partner(
                     context,

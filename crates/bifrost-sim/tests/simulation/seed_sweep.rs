@@ -257,7 +257,6 @@ fn checker_reports_an_endorsement_only_if_it_follows_a_revoked_one_on_its_signer
 }
 
 #[test]
-#[should_panic(expected = "known issue: NoRegressionAfterDiskLoss")]
 fn recovering_peer_has_the_generation_of_a_description_just_removed_in_seed_3237() {
-    run_seed(3237, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(3237, &[]).unwrap();
 }
