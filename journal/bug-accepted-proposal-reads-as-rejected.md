@@ -10,4 +10,5 @@
 **Fix:** They replicate the latest 8,192 acceptances beside as many rejections. Cost: one flooded record for each acceptance, and about 2 MB
 on disk.
 
-**Test:** `acceptance_reaches_an_absent_moderator_and_replaces_a_concurrent_rejection`.
+**Test:** `acceptance_reaches_an_absent_moderator_and_replaces_a_concurrent_rejection`. In a browser:
+`accepted_proposal_does_not_read_as_rejected`.

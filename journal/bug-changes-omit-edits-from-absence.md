@@ -9,4 +9,5 @@
 **Fix.** A peer whose user watches anything fetches missed ancestors, as an archive does, for the versions that it stored since the first
 watch. It costs such a peer the download of each missed version. Asking only for the watched ids would be cheaper, but would reveal them.
 
-**Test.** `watcher_lists_an_edit_that_was_superseded_during_its_absence`.
+**Test.** `watcher_lists_an_edit_that_was_superseded_during_its_absence`. In a browser:
+`watchlist_lists_an_edit_that_was_superseded_during_an_absence`.

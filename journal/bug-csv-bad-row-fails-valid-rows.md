@@ -6,6 +6,6 @@
 
 **Cause.** Two new rules were too wide: any first row set the expected width, and any two field names made a header.
 
-**Fix.** Only a valid, full row sets the width. A header without a known id column may have no other unknown name.
+**Fix.** No row sets the width [any more](bug-csv-extra-cell-shifts-fields.md). A header without a known id column may have no other unknown name.
 
 **Test.** `bad_or_short_row_fails_no_later_row`.

@@ -6,11 +6,14 @@
 
 **Cause.** Empty cells beyond the header were always taken for trailing delimiters.
 
-**Fix.** Such a row fails if it is wider than the first row, or if a space follows only some of its delimiters. At first, a first row such as
-`ID,1,000 Years,drama,` still passed, since it equals one of a file whose rows all end in a delimiter. It now fails if the next row has only the header's
-width, or if it has a comma between groups of digits and the next row is not equally wide. Without that last condition, a tester's file with `7.4,128,` in every
+**First fixes.** Such a row failed if it was wider than the first row, or if a space followed only some of its delimiters. At first, a first row such as
+`ID,1,000 Years,drama,` still passed, since it equals one of a file whose rows all end in a delimiter. It then failed if the next row had only the header's
+width, or if it had a comma between groups of digits and the next row was not equally wide. Without that last condition, a tester's file with `7.4,128,` in every
 row failed whole.
 
-**What remains.** A file whose only row is `ID,Paris,Texas,drama,` has the same bytes as a valid one with a trailing delimiter, so refusing one refuses both.
+A file whose rows are all like `ID,Paris,Texas,drama,` still passed. It has the same bytes as a valid one with trailing delimiters, so no rule can read both.
 
-**Test.** `unquoted_comma_before_an_empty_last_cell_fails_the_row`. `lone_row_with_an_unquoted_comma_before_an_empty_last_cell_fails` is expected to fail.
+**Fix.** The guesses are gone. A row that is wider than the header fails if it has two adjacent unquoted texts. Cost: a file whose rows end in a
+delimiter is refused until its header does too, which the message says.
+
+**Test.** `unquoted_comma_before_an_empty_last_cell_fails_the_row`, `rows_that_end_in_a_delimiter_need_a_header_that_does`.

@@ -7,12 +7,14 @@ CRLF also changed untouched rows.
 
 **Cause.** The import recognized the apostrophes by the outer space between them, and converted no line endings there. The cell alone is ambiguous.
 
-**Fix.** The import compares such a cell with the version that the row's `edit_id` names. A text that continues after the closing apostrophe fails its
-row.
-A tester found that the first fix missed texts that start like a formula, and stripped a text's own apostrophes.
+**First fix.** The import compared such a cell with the version that the row's `edit_id` names, and guessed from the counts of outer apostrophes. It
+first missed texts that start like a formula. It also assumed that an edit keeps the text's own outer apostrophes: a model that tested it got 492 of 5,320
+edited cells with many apostrophes wrong, against 1,773 before.
 
-**Test.** `edited_export_publishes_no_apostrophe_or_carriage_return_of_its_own`.
+**Fix.** The import sees the raw cell. It accepts one that has clearly kept both added apostrophes or lost both, and fails any other row with a
+message. That also covers the single apostrophe before a formula, and a spreadsheet that drops only the first one.
+If the peer lacks the exported version, `'One. Two.'` can be an edited cell or a text with its own apostrophes, so it fails too. An export
+marks the latter with a trailing space, which every release trims. Cost: such a text in an earlier release's export fails at a peer without that version.
 
-**What remains.** The rule assumes that an edit keeps the text's own outer apostrophes. A model that tested it got 492 of 5,320 edited cells with many
-apostrophes wrong, against 1,773 before; untouched cells were right. Failing each ambiguous row was not tried yet.
-`edited_export_of_a_text_with_its_own_apostrophe_publishes_no_others` is expected to fail.
+**Test.** `edited_export_publishes_no_apostrophe_or_carriage_return_of_its_own`, `edited_export_of_a_text_with_its_own_apostrophe_publishes_no_others`,
+`edited_cell_gives_the_intended_text_or_fails`, `edited_enclosed_cell_of_an_unknown_version_fails`.

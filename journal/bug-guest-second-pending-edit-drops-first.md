@@ -9,4 +9,5 @@
 **Fix:** The earlier edit is a conflict. Cost: its other changes also wait for the author, and a deliberate replacement leaves a
 conflict to dismiss.
 
-**Test:** `earlier_of_two_overlapping_pending_edits_is_a_conflict`.
+**Test:** `earlier_of_two_overlapping_pending_edits_is_a_conflict`. In a browser:
+`guests_second_pending_edit_leaves_its_first_as_a_conflict`.

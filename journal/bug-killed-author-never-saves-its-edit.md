@@ -10,4 +10,5 @@
 flag makes a start resume the check. The first attempt checked every staged own winner: that missed edits that return as history, and took
 restorations for arrivals. Cost: a peer that lost its disk asks again for the custody of all its edits.
 
-**Test.** `edits_that_only_neighbors_had_at_a_crash_become_saved`.
+**Test.** `edits_that_only_neighbors_had_at_a_crash_become_saved`. In a browser:
+`edit_that_only_neighbors_had_at_a_kill_is_listed_and_saved`.

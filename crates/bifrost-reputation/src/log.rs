@@ -41,7 +41,12 @@ pub struct Transfer {
 }
 
 fn deserialize_partner<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PeerId, D::Error> {
-    Ok(Option::deserialize(deserializer)?.unwrap_or(CLIENT_TOTALS_ID))
+    match Option::deserialize(deserializer)? {
+        Some(CLIENT_TOTALS_ID) => Err(serde::de::Error::custom(
+            "partner is a reserved id, and no peer's key",
+        )),
+        partner => Ok(partner.unwrap_or(CLIENT_TOTALS_ID)),
+    }
 }
 
 /// Why a batch of transfers was refused. The log is unchanged.

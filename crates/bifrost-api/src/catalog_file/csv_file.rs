@@ -1,23 +1,24 @@
 //! CSV with a header row, as spreadsheets and people write it.
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::io::{self, BufRead, Read};
 
 use bifrost_protocol::custody::ImportRow;
-use bifrost_record::VerifiedEdit;
+use bifrost_record::{Body, CommunityId, VerifiedEdit};
 use csv::{ByteRecord, QuoteStyle, ReaderBuilder, Terminator, WriterBuilder};
 
-use super::csv_cell::{decode_text, encode_text};
+use super::csv_cell::{decode_exported_cell, decode_text, encode_text};
 use super::csv_quoting::{ADVICE, check_quoting};
 use super::fields::{Field, FieldIndexes, parse_video_ids};
 use super::tag_list::{format_tags, parse_tags};
 use super::{
-    FileError, FileReader, MAX_ROW_BYTES, MAX_SKIPPED_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow,
+    FileError, FileReader, FileRow, MAX_ROW_BYTES, MAX_SKIPPED_ROW_BYTES, NOT_UTF8_MESSAGE,
+    ParsedRow, compute_origin_hash,
 };
 use crate::parse_video_id;
 
 /// Without the byte order mark, Excel reads the file in a legacy encoding.
-pub(super) const PREAMBLE: &str = "\u{feff}video_id,title,tags,synopsis,edit_id\r\n";
+pub(super) const PREAMBLE: &str = "\u{feff}video_id,title,tags,synopsis,edit_id,origin_hash\r\n";
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines may precede the header: a title, notes and empty rows.
 const MAX_HEADER_LINE: u64 = 30;
@@ -31,8 +32,6 @@ struct Header {
     indexes: FieldIndexes,
     /// The line of the first row after the header.
     next_line: u64,
-    /// The number of cells in the first valid row that is not narrower than the header.
-    first_row_width: Option<usize>,
 }
 
 /// Fails once a row is too long, because the parser would buffer any length.
@@ -57,6 +56,7 @@ impl<R: Read> Read for RowLimiter<'_, R> {
 
 pub(super) fn write_rows<'a>(
     edits: impl Iterator<Item = &'a VerifiedEdit>,
+    community: &CommunityId,
     delimiter: u8,
     output: &mut Vec<u8>,
 ) -> io::Result<()> {
@@ -73,49 +73,10 @@ pub(super) fn write_rows<'a>(
             encode_text(&format_tags(&edit.body.tags)),
             encode_text(&edit.body.synopsis),
             edit.id().to_string(),
+            compute_origin_hash(community, &edit.video()),
         ])?;
     }
     writer.flush()
-}
-
-pub(super) fn read_rows(
-    file_reader: &mut FileReader,
-    input: impl BufRead,
-    mut visit: impl FnMut(u64, ParsedRow) -> bool,
-) -> Result<(), FileError> {
-    // A first row with extra empty cells is deferred: the next one shows whether all rows have them.
-    let mut deferred_row: Option<(u64, ParsedRow, Option<String>)> = None;
-    let result = read_records(file_reader, input, |line, row, width| {
-        if let Some((line, row, number_error)) = deferred_row.take() {
-            let error = match &width {
-                RowWidth::NarrowerThanFirst(message) => Some(message.clone()),
-                RowWidth::EqualToFirst => None,
-                _ => number_error,
-            };
-            if !visit(line, error.map_or(row, Err)) {
-                return false;
-            }
-        }
-        if let RowWidth::FirstWithExtraCells(number_error) = width {
-            deferred_row = Some((line, row, number_error));
-            return true;
-        }
-        visit(line, row)
-    });
-    if let Some((line, row, number_error)) = deferred_row {
-        visit(line, number_error.map_or(row, Err));
-    }
-    result
-}
-
-/// What the width of a row says about the first row.
-enum RowWidth {
-    /// Has the row's error if it seems to have a number such as `1,000`. An equally wide row refutes that.
-    FirstWithExtraCells(Option<String>),
-    /// The row has only the header's width, so the first one may have a split cell. This is that row's error.
-    NarrowerThanFirst(String),
-    EqualToFirst,
-    Other,
 }
 
 /// Counts the line breaks in `bytes`, which follow `previous_byte`.
@@ -126,10 +87,10 @@ fn count_line_breaks(previous_byte: u8, bytes: &[u8]) -> u64 {
         .count() as u64
 }
 
-fn read_records(
+pub(super) fn read_rows(
     file_reader: &mut FileReader,
     mut input: impl BufRead,
-    mut visit: impl FnMut(u64, ParsedRow, RowWidth) -> bool,
+    mut visit: impl FnMut(u64, ParsedRow) -> bool,
 ) -> Result<(), FileError> {
     let (mut header, remainder) = find_header(&mut input)?;
     file_reader.add_ignored_names(header.indexes.list_ignored_names(&header.names));
@@ -141,7 +102,7 @@ fn read_records(
             raw_bytes: &raw_bytes,
         });
     let mut record = ByteRecord::new();
-    let (mut next_line, mut previous_byte, mut is_second_row) = (header.next_line, b'\n', false);
+    let (mut next_line, mut previous_byte) = (header.next_line, b'\n');
     loop {
         let create_error = |line: u64, message: String| FileError::Malformed { line, message };
         let first_byte = reader.position().byte();
@@ -176,12 +137,12 @@ fn read_records(
                 )
             })?;
             file_reader.add_ignored_names(header.indexes.list_ignored_names(&names));
-            (header.names, header.first_row_width, is_second_row) = (names, None, false);
+            header.names = names;
             raw_bytes.borrow_mut().drain(..raw_length);
             continue;
         }
-        let first_row_width = header.first_row_width;
         let row = header.parse_record(
+            file_reader,
             &record,
             has_quoting.then_some(&raw_bytes.borrow()[..raw_length]),
         );
@@ -193,27 +154,7 @@ fn read_records(
         });
         raw_bytes.borrow_mut().drain(..raw_length);
         let Some(row) = row else { continue };
-        let is_last_cell_empty =
-            (record.iter().next_back()).is_none_or(|cell| cell.trim_ascii().is_empty());
-        let width = match first_row_width {
-            None if header.first_row_width > Some(header.names.len()) => {
-                RowWidth::FirstWithExtraCells(
-                    header
-                        .has_split_number(&record)
-                        .then(|| header.describe_split_cell()),
-                )
-            }
-            Some(_) if is_second_row && row.is_ok() && record.len() == header.names.len() => {
-                if !is_last_cell_empty {
-                    header.first_row_width = Some(record.len());
-                }
-                RowWidth::NarrowerThanFirst(header.describe_split_cell())
-            }
-            Some(width) if width == record.len() => RowWidth::EqualToFirst,
-            _ => RowWidth::Other,
-        };
-        is_second_row = matches!(width, RowWidth::FirstWithExtraCells(_));
-        if !visit(line, row, width) {
+        if !visit(line, row) {
             return Ok(());
         }
     }
@@ -264,7 +205,6 @@ fn find_header(input: &mut impl BufRead) -> Result<(Header, Vec<u8>), FileError>
                     indexes: find_indexes()?,
                     names,
                     next_line: line + 1,
-                    first_row_width: None,
                 };
                 return Ok((header, remainder));
             }
@@ -326,7 +266,12 @@ impl Header {
     }
 
     /// Returns `None` for an empty row. `raw_row` is given if cells can be quoted.
-    fn parse_record(&mut self, record: &ByteRecord, raw_row: Option<&[u8]>) -> Option<ParsedRow> {
+    fn parse_record(
+        &self,
+        file_reader: &FileReader,
+        record: &ByteRecord,
+        raw_row: Option<&[u8]>,
+    ) -> Option<ParsedRow> {
         let Ok(cells) = record
             .iter()
             .map(str::from_utf8)
@@ -336,45 +281,36 @@ impl Header {
         };
         let is_empty = cells.iter().all(|cell| cell.trim().is_empty());
         (!is_empty).then(|| {
-            raw_row.map_or(Ok(()), |raw_row| {
+            let quoted_indexes = raw_row.map_or(Ok(Vec::new()), |raw_row| {
                 check_quoting(raw_row, &cells, self.delimiter)
             })?;
-            let row = self.parse_cells(&cells)?;
-            if cells.len() >= self.names.len() {
-                self.first_row_width.get_or_insert(cells.len());
-            }
-            Ok(row)
+            self.parse_cells(file_reader, &cells, &quoted_indexes)
         })
     }
 
-    /// Returns whether a row that is wider than the header differs from one that merely ends in a
-    /// delimiter: it is also wider than the first row, or a space follows only some of its delimiters.
-    fn has_split_cell(&self, cells: &[&str]) -> bool {
-        let has_cell = |has_space: bool| {
-            (cells.iter().skip(1))
-                .any(|cell| !cell.trim().is_empty() && cell.starts_with(' ') == has_space)
+    /// Fails if an unquoted delimiter may have split a cell. `ID,Paris,Texas,drama,` under four
+    /// names can also be a row that ends in a delimiter, and no other row shows which it is.
+    fn check_width(&self, cells: &[&str], quoted_indexes: &[usize]) -> Result<(), String> {
+        let is_unquoted_text = |index: usize| {
+            !cells[index].trim().is_empty()
+                && quoted_indexes.binary_search(&index).is_err()
+                && self.indexes.video_ids.binary_search(&index).is_err()
         };
-        cells.len() > self.names.len()
-            && (self
-                .first_row_width
-                .is_some_and(|width| cells.len() > width)
-                || has_cell(true) && has_cell(false))
-    }
-
-    /// Returns whether an imported text of `record` ends in the first digits of a number such as `1,000`.
-    fn has_split_number(&self, record: &ByteRecord) -> bool {
-        let text_indexes = [
-            Some(self.indexes.title),
-            self.indexes.tags,
-            self.indexes.synopsis,
-        ];
-        self.delimiter == b','
-            && text_indexes.into_iter().flatten().any(|index| {
-                let [left, right] =
-                    [index, index + 1].map(|index| record.get(index).unwrap_or_default().iter());
-                (1..=3).contains(&left.rev().take_while(|byte| byte.is_ascii_digit()).count())
-                    && right.take_while(|byte| byte.is_ascii_digit()).count() == 3
-            })
+        let named_count = self.count_named_columns();
+        let remedy = if (cells.iter().skip(named_count)).any(|cell| !cell.trim().is_empty()) {
+            String::new()
+        } else if cells.len() > self.names.len()
+            && (1..cells.len()).any(|index| is_unquoted_text(index - 1) && is_unquoted_text(index))
+        {
+            let delimiter = char::from(self.delimiter);
+            format!("; if the rows just end in {delimiter:?}, end the header in the same way")
+        } else {
+            return Ok(());
+        };
+        let advice = self.format_quoting_advice();
+        Err(format!(
+            "the row has more cells than the header's {named_count}; {advice}{remedy}"
+        ))
     }
 
     fn count_named_columns(&self) -> usize {
@@ -386,12 +322,12 @@ impl Header {
         format!("a cell that contains {delimiter:?} must start and end with a quotation mark")
     }
 
-    fn describe_split_cell(&self) -> String {
-        let (named_count, advice) = (self.count_named_columns(), self.format_quoting_advice());
-        format!("the row has more cells than the header's {named_count}; {advice}")
-    }
-
-    fn parse_cells(&self, cells: &[&str]) -> ParsedRow {
+    fn parse_cells(
+        &self,
+        file_reader: &FileReader,
+        cells: &[&str],
+        quoted_indexes: &[usize],
+    ) -> ParsedRow {
         let id_cells = self
             .indexes
             .video_ids
@@ -399,34 +335,38 @@ impl Header {
             .filter_map(|index| cells.get(*index));
         let video =
             parse_video_ids(id_cells.map(|cell| cell.trim().trim_matches(['\'', '"', '='])))?;
-        if cells
-            .iter()
-            .skip(self.count_named_columns())
-            .any(|cell| !cell.trim().is_empty())
-            || self.has_split_cell(cells)
-        {
-            return Err(self.describe_split_cell());
-        }
+        self.check_width(cells, quoted_indexes)?;
         let get_cell = |index: Option<usize>| cells.get(index?).copied();
-        Ok(ImportRow {
-            video,
-            title: decode_text(get_cell(Some(self.indexes.title)).ok_or("title is absent")?),
-            tags: get_cell(self.indexes.tags)
-                .map(|cell| parse_tags(&decode_text(cell)))
-                .transpose()?,
-            synopsis: get_cell(self.indexes.synopsis).map(decode_text),
-            base: (get_cell(self.indexes.edit_id).map(str::trim))
-                .filter(|cell| !cell.is_empty())
-                .map(|cell| {
-                    cell.parse().map_err(|_| {
-                        format!(
-                            "edit_id is not an edit id: {:?}; {}",
-                            format!("{cell:.40}"),
-                            self.format_quoting_advice()
-                        )
-                    })
+        let title = get_cell(Some(self.indexes.title)).ok_or("title is absent")?;
+        let base = (get_cell(self.indexes.edit_id).map(str::trim))
+            .filter(|cell| !cell.is_empty())
+            .map(|cell| {
+                cell.parse().map_err(|_| {
+                    format!(
+                        "edit_id is not an edit id: {:?}; {}",
+                        format!("{cell:.40}"),
+                        self.format_quoting_advice()
+                    )
                 })
+            })
+            .transpose()?;
+        let exported_body = LazyCell::new(|| file_reader.read_body.as_ref()?(&base?));
+        let decode_cell = |name, cell, get_text: fn(&Body) -> String| match base {
+            Some(_) => decode_exported_cell(name, cell, || exported_body.as_ref().map(get_text)),
+            None => Ok(decode_text(cell)),
+        };
+        let row = ImportRow {
+            video,
+            title: decode_cell("title", title, |body| body.title.clone())?,
+            tags: get_cell(self.indexes.tags)
+                .map(|cell| parse_tags(&decode_cell("tags", cell, |body| format_tags(&body.tags))?))
                 .transpose()?,
-        })
+            synopsis: get_cell(self.indexes.synopsis)
+                .map(|cell| decode_cell("synopsis", cell, |body| body.synopsis.clone()))
+                .transpose()?,
+            base,
+        };
+        let origin_hash = get_cell(self.indexes.origin_hash).map(|cell| cell.trim().to_owned());
+        Ok(FileRow { row, origin_hash })
     }
 }

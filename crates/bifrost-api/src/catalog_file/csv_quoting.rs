@@ -7,9 +7,15 @@ pub(super) const ADVICE: &str = "if the file's quotation marks are plain text, p
                                  (literal_quotes=true in the API)";
 
 /// Checks that `raw_row`, which the parser split into `cells`, uses quotation marks unambiguously.
-pub(super) fn check_quoting(raw_row: &[u8], cells: &[&str], delimiter: u8) -> Result<(), String> {
+/// Returns the indexes of the quoted cells, in ascending order.
+pub(super) fn check_quoting(
+    raw_row: &[u8],
+    cells: &[&str],
+    delimiter: u8,
+) -> Result<Vec<usize>, String> {
+    let mut quoted_indexes = Vec::new();
     if !raw_row.contains(&b'"') {
-        return Ok(());
+        return Ok(quoted_indexes);
     }
     let blank_line_bytes = raw_row
         .iter()
@@ -19,6 +25,7 @@ pub(super) fn check_quoting(raw_row: &[u8], cells: &[&str], delimiter: u8) -> Re
     for (number, cell) in (1..).zip(cells) {
         let mut raw_length = cell.len();
         if remainder.starts_with(b"\"") {
+            quoted_indexes.push(number - 1);
             raw_length += 2 + cell.matches('"').count();
             let raw_cell = &remainder[..raw_length.min(remainder.len())];
             let inner_bytes = raw_cell[1..].trim_ascii_end().strip_suffix(b"\"");
@@ -58,6 +65,6 @@ pub(super) fn check_quoting(raw_row: &[u8], cells: &[&str], delimiter: u8) -> Re
             "the quotation in cell {} encloses the following rows, which are not imported either; {ADVICE}",
             index + 1
         )),
-        None => Ok(()),
+        None => Ok(quoted_indexes),
     }
 }

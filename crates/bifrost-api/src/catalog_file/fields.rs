@@ -27,6 +27,7 @@ pub(super) struct FieldIndexes {
     pub synopsis: Option<usize>,
     /// The version that an export wrote into the row.
     pub edit_id: Option<usize>,
+    pub origin_hash: Option<usize>,
 }
 
 impl Field {
@@ -125,14 +126,15 @@ impl FieldIndexes {
         if video_ids.is_empty() {
             return Err(report_absence("video_id (or infohash, or magnet)"));
         }
+        let find_name =
+            |expected_name| (names.iter()).position(|name| simplify_name(name) == expected_name);
         Ok(Self {
             video_ids,
             title: find_index(Field::Title)?.ok_or_else(|| report_absence("title"))?,
             tags: find_index(Field::Tags)?,
             synopsis: find_index(Field::Synopsis)?,
-            edit_id: names
-                .iter()
-                .position(|name| simplify_name(name) == "editid"),
+            edit_id: find_name("editid"),
+            origin_hash: find_name("originhash"),
         })
     }
 
@@ -140,8 +142,14 @@ impl FieldIndexes {
     pub fn list_ignored_names(&self, names: &[String]) -> impl Iterator<Item = String> {
         let is_ignored = |(index, name): &(usize, &String)| {
             self.video_ids.binary_search(index).is_err()
-                && ![Some(self.title), self.tags, self.synopsis, self.edit_id]
-                    .contains(&Some(*index))
+                && ![
+                    Some(self.title),
+                    self.tags,
+                    self.synopsis,
+                    self.edit_id,
+                    self.origin_hash,
+                ]
+                .contains(&Some(*index))
                 && !name.trim().is_empty()
         };
         names

@@ -3,13 +3,16 @@
 use std::io::{self, BufRead, Read};
 
 use bifrost_protocol::custody::ImportRow;
-use bifrost_record::VerifiedEdit;
+use bifrost_record::{CommunityId, VerifiedEdit};
+use serde::Serialize;
 use serde_json::Value;
 
 use super::fields::{FieldIndexes, parse_video_ids};
 use super::json_document::{describe_syntax_error, read_values};
 use super::tag_list::parse_tags;
-use super::{FileError, FileReader, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow};
+use super::{
+    FileError, FileReader, FileRow, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow, compute_origin_hash,
+};
 use crate::documents::VersionDocument;
 
 /// Converts objects to rows.
@@ -19,12 +22,24 @@ struct RowParser<'a> {
     layout: Option<(Vec<String>, FieldIndexes)>,
 }
 
+#[derive(Serialize)]
+struct ExportedRow<T> {
+    #[serde(flatten)]
+    version: T,
+    origin_hash: String,
+}
+
 pub(super) fn write_rows<'a>(
     edits: impl Iterator<Item = &'a VerifiedEdit>,
+    community: &CommunityId,
     output: &mut Vec<u8>,
 ) -> io::Result<()> {
     for edit in edits {
-        serde_json::to_writer(&mut *output, &VersionDocument::from(edit))?;
+        let row = ExportedRow {
+            version: VersionDocument::from(edit),
+            origin_hash: compute_origin_hash(community, &edit.video()),
+        };
+        serde_json::to_writer(&mut *output, &row)?;
         output.push(b'\n');
     }
     Ok(())
@@ -119,7 +134,7 @@ impl RowParser<'_> {
         let video = parse_video_ids(Vec::from_iter(video_ids).iter().map(String::as_str))?;
         let mut take_value =
             |index: Option<usize>| index.map_or(Value::Null, |index| values[index].take());
-        Ok(ImportRow {
+        let row = ImportRow {
             video,
             title: parse_text("title", take_value(Some(indexes.title)))?.ok_or("title is null")?,
             tags: match take_value(indexes.tags) {
@@ -138,7 +153,9 @@ impl RowParser<'_> {
             base: take_value(indexes.edit_id)
                 .as_str()
                 .and_then(|id| id.parse().ok()),
-        })
+        };
+        let origin_hash = take_value(indexes.origin_hash).as_str().map(str::to_owned);
+        Ok(FileRow { row, origin_hash })
     }
 }
 

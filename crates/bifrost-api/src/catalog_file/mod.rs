@@ -1,6 +1,6 @@
 //! The file formats of import and export.
 
-pub(crate) mod csv_cell;
+mod csv_cell;
 mod csv_file;
 mod csv_quoting;
 mod fields;
@@ -12,9 +12,11 @@ use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read};
 
 use bifrost_protocol::custody::ImportRow;
-use bifrost_record::VerifiedEdit;
+use bifrost_record::{Body, CommunityId, EditId, VerifiedEdit, VideoId};
+use data_encoding::HEXLOWER;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Deserialize;
+use sha2::{Digest, Sha256};
 
 /// Limit on one row. The largest description, fully escaped, takes 140 KB.
 const MAX_ROW_BYTES: usize = 1 << 20;
@@ -36,8 +38,19 @@ pub(crate) enum Format {
     Tsv,
 }
 
+/// A usable row of a file.
+#[derive(Debug, PartialEq)]
+pub(crate) struct FileRow {
+    pub row: ImportRow,
+    /// The result of [`compute_origin_hash`] that an export wrote into the row.
+    pub origin_hash: Option<String>,
+}
+
+/// Returns the text of an edit, if the peer holds it.
+type BodyReader = Box<dyn Fn(&EditId) -> Option<Body> + Send>;
+
 /// A row, or the reason why it is unusable.
-pub(crate) type ParsedRow = Result<ImportRow, String>;
+pub(crate) type ParsedRow = Result<FileRow, String>;
 
 /// Why the rest of a file cannot be read.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +69,15 @@ pub(crate) struct FileReader {
     pub has_literal_quotes: bool,
     /// The first columns or members that were not imported.
     pub ignored_names: BTreeSet<String>,
+    /// Reads the version in a CSV row's `edit_id`.
+    pub read_body: Option<BodyReader>,
+}
+
+/// Returns the value which shows that `community` had a description of `video` when it was exported.
+/// It does not match in a row that was copied for another video.
+pub(crate) fn compute_origin_hash(community: &CommunityId, video: &VideoId) -> String {
+    let hasher = Sha256::new().chain_update(community.0);
+    HEXLOWER.encode(&hasher.chain_update(video.as_bytes()).finalize()[..16])
 }
 
 impl Format {
@@ -80,12 +102,13 @@ impl Format {
     pub fn write_rows<'a>(
         self,
         edits: impl Iterator<Item = &'a VerifiedEdit>,
+        community: &CommunityId,
         output: &mut Vec<u8>,
     ) -> io::Result<()> {
         match self {
-            Self::Jsonl => json_lines::write_rows(edits, output),
-            Self::Csv => csv_file::write_rows(edits, b',', output),
-            Self::Tsv => csv_file::write_rows(edits, b'\t', output),
+            Self::Jsonl => json_lines::write_rows(edits, community, output),
+            Self::Csv => csv_file::write_rows(edits, community, b',', output),
+            Self::Tsv => csv_file::write_rows(edits, community, b'\t', output),
         }
     }
 }

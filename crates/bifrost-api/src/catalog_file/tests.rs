@@ -5,14 +5,16 @@ use super::*;
 
 const ID: &str = "0123456789abcdef0123456789abcdef01234567";
 
-fn read_all(format: Format, bytes: &[u8]) -> Result<Vec<(u64, ParsedRow)>, FileError> {
+type RowResult = Result<ImportRow, String>;
+
+fn read_all(format: Format, bytes: &[u8]) -> Result<Vec<(u64, RowResult)>, FileError> {
     let mut rows = Vec::new();
     let mut reader = FileReader {
         format,
         ..FileReader::default()
     };
     reader.read_rows(bytes, |line, row| {
-        rows.push((line, row));
+        rows.push((line, row.map(|file_row| file_row.row)));
         true
     })?;
     Ok(rows)
@@ -188,7 +190,7 @@ fn quotation_marks_that_may_be_text_are_reported_or_kept() {
         };
         let mut literal_titles = Vec::new();
         let add_title = |_, row: ParsedRow| {
-            literal_titles.push(row.unwrap().title);
+            literal_titles.push(row.unwrap().row.title);
             true
         };
         reader.read_rows(text.as_bytes(), add_title).unwrap();
@@ -266,7 +268,11 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
         (vec!["Paris, Texas,drama,"], vec![false]),
         (vec!["Tide,sea,", "1,000 Years,drama,"], vec![true, false]),
         (vec!["1,000 Years,drama,"], vec![false]),
-        (vec!["Film,7.4,128,"; 3], vec![true; 3]),
+        (vec!["Paris,Texas,drama,"], vec![false]),
+        (
+            vec!["Paris,Texas,drama,", "Rome,Italy,drama,"],
+            vec![false; 2],
+        ),
         (vec!["Paris,Texas,drama,", "Up,sea,"], vec![false, true]),
         (
             vec!["Paris,Texas,drama,", "Tide,sea,Night", "Rome,Italy,drama,"],
@@ -274,8 +280,9 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
         ),
         (
             vec!["Tide,sea,Night,", " Tide, sea, Night, ", "Tide,sea,"],
-            vec![true; 3],
+            vec![false, false, true],
         ),
+        (vec!["Tide,,,", "Tide,\"a, b\",Night,"], vec![true; 2]),
     ] {
         let lines = String::from_iter(rows.iter().map(|row| format!("{ID},{row}\n")));
         let text = format!("video_id,title,tags,synopsis\n{lines}");
@@ -285,6 +292,61 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
             expected,
             "{rows:?}"
         );
+    }
+}
+
+#[test]
+fn rows_that_end_in_a_delimiter_need_a_header_that_does() {
+    let read_row = |suffix| {
+        let text = format!("video_id,title,tags,synopsis{suffix}\n{ID},Film,7.4,128,\n");
+        read_all(Format::Csv, text.as_bytes()).unwrap().remove(0).1
+    };
+    assert!(read_row("").unwrap_err().contains("end the header"));
+    assert_eq!(read_row(",").unwrap().synopsis.unwrap(), "128");
+}
+
+#[test]
+fn edited_cell_gives_the_intended_text_or_fails() {
+    for (exported_text, cell, expected_text) in [
+        ("'Alien' is.\n", "'Alien is.'", None),
+        ("'Alien' is.\n", "Alien is.", Some("Alien is.")),
+        ("'Alien' is.\n", "'Alien' is.", Some("'Alien' is.")),
+        ("'Alien' is.\n", "'Alien' is.\n'", None),
+        (
+            "'Alien' is.\n",
+            "''Alien' is.\nIt's old.'",
+            Some("'Alien' is.\nIt's old."),
+        ),
+        ("'Alien'\n", "'Alien'", None),
+        ("See 'Heat'\n", "'See 'Heat'", None),
+        ("See 'Heat'\n", "'See 'Heat''", Some("See 'Heat'")),
+        ("One.\n", "'Up' meets 'Heat'", None),
+        ("One.\n", "One.\nTwo.'", None),
+        ("One.\n", "Zero. 'One.\n' Two.", None),
+        ("One.\n", "'One.\r\nA 'B'.\r\n'", Some("One.\nA 'B'.\n")),
+        ("One.\n", "One.\nA 'B'.", Some("One.\nA 'B'.")),
+        ("A 'B'\r\nC", "'A 'B'\r\nD'", Some("A 'B'\r\nD")),
+        ("'Up'\n'Heat'", "'Up'\r\n'Heat' ", Some("'Up'\n'Heat'")),
+        ("'Up'\n'Heat'", "'Up'\r\n'Jaws'", Some("'Up'\n'Jaws'")),
+        ("- One", "'One", None),
+        ("- One", "Zero '- One", None),
+        ("- One", "'- Two", Some("- Two")),
+    ] {
+        let text = csv_cell::decode_exported_cell("title", cell, || Some(exported_text.to_owned()));
+        assert_eq!(
+            text.ok().as_deref(),
+            expected_text,
+            "{exported_text:?} as {cell:?}"
+        );
+    }
+}
+
+#[test]
+fn edited_enclosed_cell_of_an_unknown_version_fails() {
+    let decode_cell = |cell: &str| csv_cell::decode_exported_cell("title", cell, || None).ok();
+    assert_eq!(decode_cell("'One.\nTwo.'"), None);
+    for text in ["One.\n", "'One'", "- 'One'"] {
+        assert_eq!(decode_cell(&csv_cell::encode_text(text)).unwrap(), text);
     }
 }
 
@@ -314,7 +376,7 @@ fn line_numbers_are_equal_for_all_line_breaks() {
 #[test]
 fn bad_or_short_row_fails_no_later_row() {
     for first_row in ["# Dramas", "n/a,Name,plot,Text", &format!("{ID},Short")] {
-        let text = format!("video_id,title,tags,synopsis\n{first_row}\n{ID},Tide,sea,Night,\n");
+        let text = format!("video_id,title,tags,synopsis\n{first_row}\n{ID},Tide,\"sea\",Night,\n");
         let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
         assert!(rows[1].1.is_ok(), "{first_row}");
     }
@@ -353,7 +415,7 @@ proptest! {
         let expected_row = ImportRow { video, title, tags: Some(tags), synopsis: Some(synopsis), base: Some(edit.id()) };
         for format in [Format::Jsonl, Format::Csv] {
             let mut bytes = format.get_preamble().as_bytes().to_vec();
-            format.write_rows([&edit].into_iter(), &mut bytes).unwrap();
+            format.write_rows([&edit].into_iter(), &CommunityId([2; 32]), &mut bytes).unwrap();
             let rows: Vec<_> = read_all(format, &bytes).unwrap().into_iter().map(|(_, row)| row).collect();
             prop_assert_eq!(rows, [Ok(expected_row.clone())]);
             if format == Format::Csv {
@@ -362,15 +424,4 @@ proptest! {
             }
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lone row with an unquoted comma passes")]
-fn lone_row_with_an_unquoted_comma_before_an_empty_last_cell_fails() {
-    let text = format!("video_id,title,tags,synopsis\n{ID},Paris,Texas,drama,\n");
-    let results = read_all(Format::Csv, text.as_bytes()).unwrap();
-    assert!(
-        results[0].1.is_err(),
-        "known issue: a lone row with an unquoted comma passes"
-    );
 }

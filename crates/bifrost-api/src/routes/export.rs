@@ -5,11 +5,11 @@ use std::io;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use bifrost_protocol::store::StoreError;
-use bifrost_record::VideoKey;
+use bifrost_record::{CommunityId, VideoKey};
 use bifrost_store::CatalogReader;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::catalog_file::Format;
 use crate::extract::Readable;
+use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
 
 /// About 0.6 MB of typical descriptions.
@@ -41,8 +42,15 @@ struct ExportQuery {
 async fn export_catalog(
     State(state): State<ApiState>,
     Query(ExportQuery { format }): Query<ExportQuery>,
+    version: Version,
     _: Readable,
-) -> impl IntoResponse {
+) -> ApiResult<impl IntoResponse> {
+    if version < Version::HTTP_11 {
+        let detail =
+            "an export needs HTTP/1.1, because an aborted reply looks complete in HTTP/1.0";
+        return Err(Problem::bad_request(detail));
+    }
+    let community = state.call(|peer| peer.get_charter().community_id()).await?;
     let reader = state.get_reader().clone();
     let key_lists = stream::try_unfold((reader.clone(), None), |(reader, after_key)| async move {
         let list_keys = move |reader: &CatalogReader| {
@@ -55,7 +63,7 @@ async fn export_catalog(
     });
     let read_rows = move |keys| {
         run_blocking(reader.clone(), move |reader| {
-            read_page(reader, format, keys)
+            read_page(reader, format, &community, keys)
         })
     };
     let pages = (key_lists.try_flatten().map_ok(read_rows)).try_buffered(CONCURRENT_PAGE_COUNT);
@@ -71,7 +79,7 @@ async fn export_catalog(
         );
     let preamble = stream::iter([io::Result::Ok(format.get_preamble().as_bytes().to_vec())]);
     let content_type = [(header::CONTENT_TYPE, format.get_content_type())];
-    (content_type, Body::from_stream(preamble.chain(pages)))
+    Ok((content_type, Body::from_stream(preamble.chain(pages))))
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -81,11 +89,20 @@ async fn run_blocking<T: Send + 'static>(
     AbortOnDropHandle::new(tokio::task::spawn_blocking(move || read(&reader))).await?
 }
 
-fn read_page(reader: &CatalogReader, format: Format, keys: Vec<VideoKey>) -> io::Result<Vec<u8>> {
+fn read_page(
+    reader: &CatalogReader,
+    format: Format,
+    community: &CommunityId,
+    keys: Vec<VideoKey>,
+) -> io::Result<Vec<u8>> {
     let winners = reader.read_winners(keys).map_err(convert_store_error)?;
     let edits = winners.iter().map(|stored| &stored.edit);
     let mut bytes = Vec::new();
-    format.write_rows(edits.filter(|edit| !edit.body.deleted), &mut bytes)?;
+    format.write_rows(
+        edits.filter(|edit| !edit.body.deleted),
+        community,
+        &mut bytes,
+    )?;
     Ok(bytes)
 }
 
@@ -115,7 +132,13 @@ mod tests {
         let query = Query(ExportQuery {
             format: Format::default(),
         });
-        let response = export_catalog(State(state), query, Readable { is_local: false }).await;
+        let response = export_catalog(
+            State(state),
+            query,
+            Version::HTTP_11,
+            Readable { is_local: false },
+        )
+        .await;
         let body = response.into_response().into_body();
         // This file claims that the index lacks frames, so the store rebuilds it and reports a loss.
         std::fs::write(path.join("store/unreadable-1"), []).unwrap();

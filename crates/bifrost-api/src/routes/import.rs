@@ -20,7 +20,7 @@ use axum::{Json, Router};
 use bifrost_protocol::custody::{
     ImportOptions, ImportOutcome, ImportRow, MAX_BATCH_EDITS, SubmitError,
 };
-use bifrost_record::VideoKey;
+use bifrost_record::{CommunityId, VideoKey};
 use bifrost_store::CatalogReader;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,7 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::removed_videos::fetch_removed_keys;
-use crate::catalog_file::csv_cell::decode_edited_cells;
-use crate::catalog_file::{FileError, FileReader, Format};
+use crate::catalog_file::{FileError, FileReader, FileRow, Format, compute_origin_hash};
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 use crate::upload::{create_file_problem, spawn_parser, spool_input};
@@ -91,6 +90,8 @@ struct Chunk {
     rows: Vec<ImportRow>,
     /// The line number of each row.
     lines: Vec<u64>,
+    /// The lines that were exported from this community.
+    own_export_lines: BTreeSet<u64>,
     /// The lines whose outcome is known without the peer.
     outcomes: Vec<(u64, ImportOutcome)>,
     byte_count: usize,
@@ -113,16 +114,22 @@ async fn import_catalog(
         .is_some_and(|value| value.as_bytes().starts_with(b"text/csv"));
     let format = query.format.or(is_csv.then_some(Format::Csv));
     let (sender, mut receiver) = mpsc::channel(1);
+    let catalog = state.get_reader().clone();
     let mut file_reader = FileReader {
         format: format.unwrap_or_default(),
         has_literal_quotes: query.literal_quotes,
+        read_body: Some(Box::new(move |id| {
+            Some(catalog.get_edit(id).ok()??.body.clone())
+        })),
         ..FileReader::default()
     };
     let catalog = state.get_reader().clone();
+    let community = state.call(|peer| peer.get_charter().community_id()).await?;
     let is_moderator = (state.call(|peer| peer.get_roles().is_moderator(&peer.peer_id()))).await?;
     let parser = spawn_parser(body, move |input| {
-        let mut parse =
-            |input: &mut dyn Read| parse_file(&mut file_reader, input, &catalog, &sender);
+        let mut parse = |input: &mut dyn Read| {
+            parse_file(&mut file_reader, input, &catalog, &community, &sender)
+        };
         // A closed connection shows only after the body. At a member's rate, the rows in the socket
         // buffers would be published for hours after the client has ended.
         let result = match is_moderator || query.dry_run {
@@ -172,20 +179,19 @@ fn parse_file(
     file_reader: &mut FileReader,
     input: impl Read,
     catalog: &CatalogReader,
+    community: &CommunityId,
     sender: &mpsc::Sender<Chunk>,
 ) -> Result<(), FileError> {
     let mut duplicates = DuplicateFilter::default();
     let mut chunk = Chunk::default();
     let mut is_first_chunk = true;
-    let is_csv = matches!(file_reader.format, Format::Csv | Format::Tsv);
     let result = file_reader.read_rows(input, |line, row| {
-        let row = row.and_then(|row| {
-            let video = resolve_alias(catalog, row.video).map_err(|error| error.to_string())?;
-            let row = ImportRow { video, ..row };
-            match is_csv {
-                true => decode_edited_cells(row, |id| catalog.get_edit(id).ok()?),
-                false => Ok(row),
+        let row = row.and_then(|FileRow { row, origin_hash }| {
+            if origin_hash.is_some_and(|hash| hash == compute_origin_hash(community, &row.video)) {
+                chunk.own_export_lines.insert(line);
             }
+            let video = resolve_alias(catalog, row.video).map_err(|error| error.to_string())?;
+            Ok(ImportRow { video, ..row })
         });
         let row = row.map_err(ImportOutcome::Failed);
         match row.and_then(|row| duplicates.check_row(line, row)) {
@@ -250,13 +256,22 @@ async fn skip_removed_rows(
     let is_absent = |row: &ImportRow| {
         row.base.is_some() && matches!(state.get_reader().try_get_winner(&row.video), Ok(None))
     };
-    if !removed_keys.initialized() && !chunk.rows.iter().any(is_absent) {
+    let absent_rows = (chunk.rows.iter().zip(&chunk.lines)).filter(|(row, _)| is_absent(row));
+    let absent_lines = BTreeSet::from_iter(absent_rows.map(|(_, line)| *line));
+    if absent_lines.is_empty() || state.call(|peer| peer.get_roles().get_epoch() == 0).await? {
         return Ok(());
     }
-    let removed_keys = (removed_keys.get_or_try_init(|| fetch_removed_keys(state))).await?;
+    // A description that this community has exported and now lacks counts as removed, whoever is online.
+    let removed_keys = match absent_lines.is_subset(&chunk.own_export_lines) {
+        true => &BTreeSet::new(),
+        false => (removed_keys.get_or_try_init(|| fetch_removed_keys(state))).await?,
+    };
     let rows = std::mem::take(&mut chunk.rows);
     for (row, line) in rows.into_iter().zip(std::mem::take(&mut chunk.lines)) {
-        if removed_keys.contains(&row.video.compute_key()) && is_absent(&row) {
+        if absent_lines.contains(&line)
+            && (chunk.own_export_lines.contains(&line)
+                || removed_keys.contains(&row.video.compute_key()))
+        {
             chunk.outcomes.push((line, ImportOutcome::Skipped));
         } else {
             chunk.rows.push(row);

@@ -27,7 +27,7 @@ const DEFAULT_PAGE_LENGTH: usize = 50;
 pub(super) const MAX_PAGE_LENGTH: usize = 1000;
 /// The pause before an edit is submitted again to a store that is catching up.
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// Members of a `GET` reply that a client may send back unchanged. None is published.
+/// Members of a `GET` reply or an exported row that a client may send back unchanged. None is published.
 const READ_ONLY_FIELDS: &[&str] = &[
     "original",
     "restored_edit_id",
@@ -40,6 +40,7 @@ const READ_ONLY_FIELDS: &[&str] = &[
     "deleted",
     "endorser",
     "timestamp_ms",
+    "origin_hash",
 ];
 
 pub(super) fn create_router() -> Router<ApiState> {

@@ -12,7 +12,7 @@ use crate::errors::CommandError;
 #[derive(Clone, Copy, Debug)]
 pub enum RoleCommand {
     /// Also lifts the blocks that prevent `role`. A member gets a grant that no invite's block
-    /// affects, with `rate` or else the policy's.
+    /// affects, with `rate`, or else the rate of its current grant, or else the policy's.
     SetRole {
         key: PeerId,
         role: Role,
@@ -107,6 +107,7 @@ impl RoleCommand {
             if role == Role::Moderator && roles.list_appointments(&key).next().is_none() {
                 signer.sign_appointment(key)?;
             } else if role == Role::Member && !is_sufficient {
+                let rate = rate.or(grant.map(|grant| grant.rate));
                 signer.sign_grant(key, None, rate.unwrap_or(roles.get_policy().member_rate))?;
             }
         }

@@ -11,7 +11,9 @@ use super::requests::RequestError;
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::message::Violation;
-use crate::message::sync::{MAX_ABSENCES_PER_PAGE, RangePage, Request, apply_generation};
+use crate::message::sync::{
+    DiskState, MAX_ABSENCES_PER_PAGE, RangePage, Request, apply_generation,
+};
 use crate::store::AbsencePage;
 use crate::{Context, LinkId};
 
@@ -69,17 +71,21 @@ impl Synchronizer {
         }
     }
 
-    /// Lists the ready members to ask for absences, or else the guests; none before the first revocation.
+    /// Lists the members to ask for absences, and the guests unless a member is ready; none before
+    /// the first revocation.
     pub(crate) fn list_absence_sources(&self, context: &Context) -> Vec<LinkId> {
-        let mut sources = self.list_version_sources(context);
-        // A neighbor refuses requests during its own catch-up.
-        sources.retain(|link| context.links[link].is_ready());
-        let has_member = sources.iter().any(|link| context.is_member_link(*link));
-        sources.retain(|link| {
-            context.roles.get_epoch() > 0 && context.is_member_link(*link) == has_member
-        });
-        sources.truncate(MAX_VERSION_SOURCE_COUNT);
-        sources
+        let sources = self.list_version_sources(context).into_iter();
+        let (mut ready_links, mut syncing_links): (Vec<_>, Vec<_>) = (sources
+            .filter(|_| context.roles.get_epoch() > 0))
+        .partition(|link| context.links[link].is_ready());
+        // A neighbor with a new or lost disk could delay the answer for its whole download.
+        syncing_links.retain(|link| self.get_neighbor_disk(*link) == Some(DiskState::Intact));
+        let has_member = ready_links.iter().any(|link| context.is_member_link(*link));
+        for links in [&mut ready_links, &mut syncing_links] {
+            links.retain(|link| !has_member || context.is_member_link(*link));
+            links.truncate(MAX_VERSION_SOURCE_COUNT);
+        }
+        [ready_links, syncing_links].concat()
     }
 
     pub(crate) fn fetch_absences(

@@ -51,9 +51,13 @@ impl Synchronizer {
             return Err(Violation(format!("malformed {kind} request")));
         }
         let queued_count = self.serving.requests.sum_cost(|flow| flow.0 == link);
+        // A catch-up adds no absences, unless it recovers lost ones or revalidates the winners.
+        let is_independent_of_catch_up = matches!(request, Request::Absences { .. })
+            && !self.may_lack_absences(context)
+            && !context.is_revalidating();
         if !self.can_answer(context, link, &request)
             || queued_count >= MAX_QUEUED_REQUESTS_PER_LINK
-            || self.is_awaiting_ready_partner()
+            || self.is_awaiting_ready_partner() && !is_independent_of_catch_up
             || self.is_flood_budget_spent(context, link)
         {
             self.send_response(context, link, id, None);

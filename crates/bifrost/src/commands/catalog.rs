@@ -138,6 +138,9 @@ fn write_file(path: &Path, rows: impl Read) -> anyhow::Result<()> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
     io::copy(&mut rows, &mut file)?;
+    if let Ok(metadata) = path.metadata() {
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
     file.as_file().sync_all()?;
     file.persist(path)?;
     Ok(())

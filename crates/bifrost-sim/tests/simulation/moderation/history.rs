@@ -218,6 +218,7 @@ fn syncing_neighbor_is_not_asked_for_absences() {
     simulation.run_for(seconds(30));
     simulation.stop(4);
     simulation.wipe(4);
+    simulation.configure(4, |config, _| config.sync.disk_marker = Some(0));
     simulation.start(4);
     simulation.set_bandwidth(4, 100_000);
     simulation.run_for(seconds(15));
@@ -225,4 +226,39 @@ fn syncing_neighbor_is_not_asked_for_absences() {
     let index = simulation.list_neighbors(4)[0];
     let source_count = simulation.get_peer(index).list_absence_sources().len();
     assert_eq!(source_count, simulation.list_neighbors(index).len() - 1);
+}
+
+#[test]
+fn syncing_neighbor_with_an_intact_disk_lists_its_absences() {
+    const HOLDER: usize = 4;
+    let mut simulation = start_community(SimulationConfig::with_members(6, 5));
+    let spam = submit_edit(&mut simulation, 1, 0, "Spam");
+    simulation.run_for(seconds(10));
+    let request = make_rollback(Target::Key(simulation.get_peer_id(1)), false);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.stop(HOLDER);
+    for number in 1..3000 {
+        submit_edit(&mut simulation, 0, number, "Missed");
+        simulation.run_for(Duration::from_millis(50));
+    }
+    simulation.start(HOLDER);
+    simulation.set_bandwidth(HOLDER, 20_000);
+    simulation.run_for(seconds(15));
+    let index = simulation.list_neighbors(HOLDER)[0];
+    let links = simulation.get_peer(index).list_absence_sources();
+    assert_eq!(links.len(), simulation.list_neighbors(index).len());
+    let (sender, receiver) = mpsc::channel();
+    for link in links.iter().copied() {
+        let sender = sender.clone();
+        simulation.call(index, |peer| {
+            peer.fetch_absences(link, bifrost_record::VideoKey(0), move |_, page| {
+                sender.send(page.map(|page| page.generations[0].0)).unwrap()
+            })
+        });
+    }
+    simulation.run_for(seconds(15));
+    assert!(!simulation.is_ready(HOLDER));
+    let keys = Vec::from_iter(receiver.try_iter());
+    assert_eq!(keys, vec![Some(spam.key()); links.len()]);
 }

@@ -2,6 +2,7 @@
 //!
 //! With `BIFROST_SCREENSHOT_DIRECTORY` set, the tests write screenshots of every page there.
 
+mod absences;
 mod drafts;
 mod editing;
 mod listings;

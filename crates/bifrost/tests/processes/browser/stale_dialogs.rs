@@ -174,3 +174,31 @@ fn rollback_preview_of_an_outdated_form_is_dropped() -> Result<()> {
         }],
     )
 }
+
+#[test]
+fn unchanged_role_dialog_keeps_the_rate_that_another_moderator_granted() -> Result<()> {
+    run_scenario(
+        &[(Role::Moderator, 2), (Role::Member, 2)],
+        &[|scenario| {
+            let peer_id = scenario.cluster.get_peer_id(OTHER);
+            let path = format!("/v1/roles/{peer_id}");
+            let rate = json!({ "per_minute": 5000, "burst": 50_000 });
+            let body = json!({ "role": "member", "rate": rate });
+            scenario.call_api(1, "PUT", &path, Some(body))?;
+            let fetch_rate = || -> Result<_> {
+                Ok(scenario.call_api(MODERATOR, "GET", &path, None)?["rate"].take())
+            };
+            retry_until_ok(|| {
+                anyhow::ensure!(fetch_rate()? == rate, "the grant has not arrived");
+                Ok(())
+            })?;
+            let browser = scenario.show_route(MODERATOR, &format!("/peers/{peer_id}"))?;
+            browser.press_control("Change role")?;
+            browser.wait_for_text("Set role")?;
+            browser.press_control("Set role")?;
+            browser.wait_for_page(|text| !text.contains("Set role"))?;
+            assert_eq!(fetch_rate()?, rate);
+            Ok(())
+        }],
+    )
+}

@@ -713,7 +713,10 @@ async fn export_recreates_no_spam_at_a_peer_that_never_held_it() {
 
 /// Returns the report of an import of rolled-back spam that neither the importer nor one neighbor has held,
 /// while all other peers are paused, or else stopped.
-async fn import_spam_without_its_holders(should_pause: bool) -> Result<Value> {
+async fn import_spam_without_its_holders(
+    should_pause: bool,
+    has_origin_hash: bool,
+) -> Result<Value> {
     let (cluster, newcomers, holders) = (launch_members().await?, [READER, 5], [0, AUTHOR, 3, 4]);
     let path = cluster.get_work_directory().join("all.csv");
     (cluster.get_emulator()).set_partition(&[newcomers.to_vec(), holders.to_vec()], false);
@@ -723,6 +726,10 @@ async fn import_spam_without_its_holders(should_pause: bool) -> Result<Value> {
         &format!("edit {} --title Spam", make_video_id(1)),
     )?;
     read_text(&cluster, AUTHOR, &format!("export {}", path.display()))?;
+    if !has_origin_hash {
+        let text = std::fs::read_to_string(&path)?;
+        std::fs::write(&path, text.replace("origin_hash", "note"))?;
+    }
     read_text(
         &cluster,
         0,
@@ -767,15 +774,21 @@ async fn import_spam_without_its_holders(should_pause: bool) -> Result<Value> {
 #[tokio::test(flavor = "multi_thread")]
 async fn export_recreates_no_spam_while_its_holders_do_not_answer() {
     assert_eq!(
-        import_spam_without_its_holders(true).await.unwrap()["created_count"],
+        import_spam_without_its_holders(true, false).await.unwrap()["created_count"],
         0
     );
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an import recreates spam that no neighbor has held")]
 async fn export_recreates_no_spam_while_its_holders_are_offline() {
-    let report = import_spam_without_its_holders(false).await.unwrap();
+    let report = import_spam_without_its_holders(false, true).await.unwrap();
+    assert_eq!([&report["created_count"], &report["skipped_count"]], [0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an import recreates spam that no neighbor has held")]
+async fn export_without_an_origin_hash_recreates_no_spam_while_its_holders_are_offline() {
+    let report = import_spam_without_its_holders(false, false).await.unwrap();
     assert_eq!(
         report["created_count"], 0,
         "known issue: an import recreates spam that no neighbor has held"

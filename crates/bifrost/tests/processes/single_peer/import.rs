@@ -146,3 +146,26 @@ fn blank_titles_repeated_tags_and_unchanged_forms_make_no_version() {
         .assert_problem(400, "nothing to change");
     assert_eq!(peer.get_json(VIDEO_PATH), winner);
 }
+
+#[test]
+fn export_creates_descriptions_of_other_videos_and_communities_after_a_rollback() {
+    let [exporter, other_peer] = [(); 2].map(|()| TestPeer::start_founder());
+    exporter.send_json("PUT", VIDEO_PATH, json!({ "title": "'Tide'" }));
+    let export =
+        String::from_utf8(exporter.send("GET", "/v1/export?format=csv", b"").body).unwrap();
+    let copied_export = export.replace(VIDEO_ID, &"1".repeat(40));
+    for (peer, text) in [(&other_peer, &export), (&exporter, &copied_export)] {
+        peer.run_json(&["rollback", "allowance", "--since", "all"]);
+        assert_eq!(import_csv(peer, text, &[]), [1, 0, 0]);
+        assert_eq!(peer.get_json(VIDEO_PATH)["title"], "'Tide'");
+    }
+}
+
+#[test]
+fn exported_row_is_a_valid_body_of_an_edit() {
+    let peer = TestPeer::start_founder();
+    peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+    let mut row = peer.get_json("/v1/export");
+    row["title"] = json!("Tides");
+    assert_eq!(peer.send_json("PUT", VIDEO_PATH, row).status, 202);
+}

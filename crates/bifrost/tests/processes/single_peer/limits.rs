@@ -100,3 +100,16 @@ fn idle_connections_leave_file_descriptors_for_the_store_and_for_new_clients() {
     import_rows(&peer, 0..1000);
     assert_eq!(peer.get_json("/v1/status")["write_error"], Value::Null);
 }
+
+#[test]
+fn export_is_refused_over_a_protocol_that_cannot_report_an_abort() {
+    let peer = TestPeer::start_founder();
+    let (mut stream, authorization) = (open_connection(&peer), peer.get_authorization());
+    let head = format!(
+        "GET /v1/export HTTP/1.0\r\nhost: localhost\r\nauthorization: {authorization}\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).unwrap();
+    assert!(reply.starts_with("HTTP/1.0 400"), "{reply}");
+}

@@ -108,3 +108,12 @@ fn invalid_batch_is_refused_whole() {
         .assert_problem(400, "64 hex digits");
     assert_eq!(peer.get_json("/v1/transfers")["partner_count"], 0);
 }
+
+#[test]
+fn reserved_partner_is_not_logged_as_the_client_totals() {
+    let peer = TestPeer::start_founder();
+    let output = peer.run_command(&["log-transfer", &"f".repeat(64), "--uploaded", "1GB"]);
+    let totals = &peer.get_json("/v1/transfers")["client_totals"];
+    assert_eq!(totals["uploaded_bytes"], 0);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("reserved id"));
+}

@@ -240,7 +240,6 @@ fn row_without_an_id_is_no_csv_header() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edited cell keeps its enclosing apostrophes")]
 fn edited_export_of_a_text_with_its_own_apostrophe_publishes_no_others() {
     let peer = TestPeer::start_founder();
     let body = json!({ "title": "Tide", "synopsis": "'Alien' is a film.\n", "protect": false });
@@ -248,10 +247,22 @@ fn edited_export_of_a_text_with_its_own_apostrophe_publishes_no_others() {
     let export = peer.run_command(&["export", "--format", "csv"]).stdout;
     let text = String::from_utf8(export).unwrap();
     let text = text.replace("'Alien' is a film.\n", "Alien is a film.");
-    peer.send("POST", "/v1/import?format=csv", text.as_bytes());
-    assert_ne!(
+    let reply = peer.send("POST", "/v1/import?format=csv", text.as_bytes());
+    assert_eq!(
         peer.get_json(VIDEO_PATH)["synopsis"],
-        "'Alien is a film.'",
-        "known issue: an edited cell keeps its enclosing apostrophes"
+        "'Alien' is a film.\n"
     );
+    assert_eq!(reply.parse_json()["failed_count"], 1);
+}
+
+#[test]
+fn forced_export_keeps_the_mode_of_the_file() {
+    use std::os::unix::fs::PermissionsExt;
+    let peer = TestPeer::start_founder();
+    let path = peer.get_path("all.csv");
+    std::fs::write(&path, "old").unwrap();
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o644)).unwrap();
+    let output = peer.run_command(&["export", "all.csv", "--force"]);
+    assert!(output.status.success());
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o644);
 }

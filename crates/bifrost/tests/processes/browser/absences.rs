@@ -1,0 +1,156 @@
+//! What the pages show about edits and decisions from a time when peers were offline.
+
+use anyhow::{Context, Result, ensure};
+use bifrost_trace::{Role, StopMode};
+use serde_json::json;
+
+use super::scenario::{Scenario, run_scenario};
+use super::webdriver::retry_until_ok;
+
+const ROLES: &[(Role, usize)] = &[(Role::Moderator, 1), (Role::Member, 4)];
+const OWNER: usize = 0;
+const AUTHOR: usize = 2;
+
+fn stop_peers(scenario: &Scenario, peers: &[usize], mode: StopMode) -> Result<()> {
+    (scenario.runtime).block_on(scenario.cluster.stop_peers(peers, mode))
+}
+
+/// Starts `peer`, and logs in with a new window.
+fn start_peer_with_window(scenario: &Scenario, peer: usize) -> Result<()> {
+    (scenario.runtime).block_on(scenario.cluster.start_peer(peer))?;
+    (scenario.browser).open_window(&scenario.create_login_link(peer)?)?;
+    scenario.wait_for_heading("Recent changes")
+}
+
+#[test]
+fn guests_second_pending_edit_leaves_its_first_as_a_conflict() -> Result<()> {
+    const GUEST: usize = 1;
+    run_scenario(
+        &[(Role::Moderator, 1), (Role::Guest, 4)],
+        &[|scenario| {
+            stop_peers(scenario, &[OWNER], StopMode::Term)?;
+            let form_route = format!("{}/edit", scenario.get_video_route(0));
+            for sentence in [" Guest one.", " Guest two."] {
+                let browser = scenario.show_route(GUEST, &form_route)?;
+                browser.type_text("synopsis", sentence)?;
+                browser.press_control("Publish")?;
+                browser.wait_for_text("Not shown yet: pending")?;
+            }
+            (scenario.runtime).block_on(scenario.cluster.start_peer(OWNER))?;
+            let browser = scenario.show_route(GUEST, "/edits")?;
+            browser.wait_for_text("Your change is not in the current text")?;
+            browser.press_control("Resolve")?;
+            browser.wait_for_page(|text| text.contains("Reapply") && text.contains("one"))?;
+            scenario.wait_for_winner(GUEST, 0, |winner| {
+                winner["synopsis"].to_string().contains("Guest two.")
+            })?;
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn edit_that_only_neighbors_had_at_a_kill_is_listed_and_saved() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let form_route = format!("{}/edit", scenario.get_video_route(0));
+            let browser = scenario.show_route(AUTHOR, &form_route)?;
+            browser.replace_text("title", "Unstored")?;
+            // A full disk prolongs the time between the push of an edit and its write.
+            scenario.cluster.set_disk_full(AUTHOR, true)?;
+            browser.press_control("Publish")?;
+            scenario.wait_for_winner(OWNER, 0, |winner| winner["title"] == "Unstored")?;
+            stop_peers(scenario, &[AUTHOR], StopMode::Kill)?;
+            scenario.cluster.set_disk_full(AUTHOR, false)?;
+            start_peer_with_window(scenario, AUTHOR)?;
+            retry_until_ok(|| {
+                browser.navigate_to_route("/edits")?;
+                let text = browser.wait_for_text("What became of each change")?;
+                ensure!(text.contains("Unstored"), "the page shows:\n{text}");
+                Ok(())
+            })?;
+            browser.press_control("details")?;
+            browser.wait_for_text("Saved. These peers keep it")?;
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn accepted_proposal_does_not_read_as_rejected() -> Result<()> {
+    const MODERATOR: usize = 1;
+    run_scenario(
+        &[(Role::Moderator, 2), (Role::Member, 6)],
+        &[|scenario| {
+            scenario.patch_video(OWNER, 0, json!({ "title": "Protected" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            let proposal = scenario.patch_video(AUTHOR, 0, json!({ "title": "Better" }))?;
+            let id = proposal["edit_id"].as_str().context("no edit_id")?;
+            for peer in [MODERATOR, OWNER] {
+                (scenario.show_route(peer, "/review")?).wait_for_text("Better")?;
+            }
+            let emulator = scenario.cluster.get_emulator();
+            emulator.set_partition(
+                &[vec![OWNER, AUTHOR, 3, 4], vec![MODERATOR, 5, 6, 7]],
+                false,
+            );
+            // A link that outlasts the partition would deliver the acceptance by retransmission.
+            for peer in 0..8 {
+                retry_until_ok(|| {
+                    let status = scenario.call_api(peer, "GET", "/v1/status", None)?;
+                    ensure!(status["neighbor_count"] == 3, "{status}");
+                    Ok(())
+                })?;
+            }
+            scenario.select_peer(MODERATOR)?.press_control("Accept")?;
+            for peer in 5..8 {
+                scenario.wait_for_winner(peer, 0, |winner| winner["title"] == "Better")?;
+            }
+            stop_peers(scenario, &[MODERATOR], StopMode::Term)?;
+            let browser = scenario.select_peer(OWNER)?;
+            browser.press_control("Reject")?;
+            browser.press_control("Reject")?;
+            scenario.show_route(AUTHOR, &format!("/edits/{id}"))?;
+            browser.wait_for_text("Rejected by")?;
+            emulator.heal_partition();
+            browser.wait_for_page(|text| {
+                text.contains("Accepted by") && !text.contains("Rejected by")
+            })?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["title"] == "Better")?;
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn watchlist_lists_an_edit_that_was_superseded_during_an_absence() -> Result<()> {
+    const READER: usize = 1;
+    const OTHER: usize = 3;
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let route = format!("/peers/{}", scenario.cluster.get_peer_id(AUTHOR));
+            let browser = scenario.show_route(READER, &route)?;
+            browser.press_control("Watch")?;
+            browser.wait_for_text("Unwatch")?;
+            stop_peers(scenario, &[READER], StopMode::Term)?;
+            scenario.patch_video(AUTHOR, 0, json!({ "title": "Spam" }))?;
+            scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Spam")?;
+            scenario.patch_video(OTHER, 0, json!({ "tags": ["later"] }))?;
+            for peer in [OWNER, AUTHOR, 4] {
+                scenario.wait_for_winner(peer, 0, |winner| winner["tags"][0] == "later")?;
+            }
+            start_peer_with_window(scenario, READER)?;
+            retry_until_ok(|| {
+                browser.navigate_to_route("/watchlist")?;
+                let text = browser.wait_for_text("All edits")?;
+                ensure!(
+                    text.contains("1 edit since your visit") && text.contains("Spam"),
+                    "the page shows:\n{text}"
+                );
+                Ok(())
+            })
+        }],
+    )
+}
