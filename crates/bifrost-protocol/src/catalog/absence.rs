@@ -7,7 +7,7 @@ use bifrost_record::{decode, encode};
 
 use crate::Context;
 use crate::decisions::make_review_key;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, visit_metadata};
 
 /// A period in Unix milliseconds. What arrived by its end can be as old as its start.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +28,19 @@ impl Context {
         if let Ok(Some(start_ms)) = self.find_open_absence() {
             self.write_absence(u64::MAX, Some(start_ms.saturating_sub(duration_ms)));
         }
+    }
+
+    /// Replaces all absences with an open one that starts at 0. Lost frames can be of any age, and
+    /// their edits arrive again.
+    pub(crate) fn reset_absences(&mut self) {
+        let reader = self.reader.clone();
+        let result = visit_metadata(&*reader, Table::Review, &[ABSENCE_PREFIX], |(key, _)| {
+            self.write_metadata(Table::Review, &key, None)
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot list the recorded absences");
+        }
+        self.write_absence(u64::MAX, Some(0));
     }
 
     /// Ends the open absence, if there is one. Call it before the sync checkpoint advances.

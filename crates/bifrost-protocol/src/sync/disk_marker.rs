@@ -87,6 +87,7 @@ impl Synchronizer {
         if value.is_err() || value == Ok(None) && context.config.sync.has_lost_frames {
             context.status.disk = DiskState::Replaced;
             context.push_event(PeerEvent::OutboxDamaged);
+            context.reset_absences();
             return context.repeat_revalidations();
         }
         let stored_marker: Option<u64> = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
@@ -100,6 +101,9 @@ impl Synchronizer {
         if stored_marker.is_some() && context.status.disk == DiskState::Replaced {
             context.push_event(PeerEvent::OutboxDamaged);
             context.repeat_revalidations();
+            if context.config.sync.has_lost_frames {
+                context.reset_absences();
+            }
         } else if stored_marker.is_none() {
             // A start after an interrupted download must find the same state.
             self.write_disk_marker(
@@ -122,6 +126,7 @@ impl Synchronizer {
                 tracing::warn!("the store has lost data, so it counts as restored");
                 context.emit(crate::Event::Syncing);
             }
+            context.reset_absences();
             self.begin_recovery(context);
         }
     }

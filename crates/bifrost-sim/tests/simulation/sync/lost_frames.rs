@@ -17,19 +17,23 @@ fn start_members() -> Simulation {
     start_community(config)
 }
 
+fn make_rollback(simulation: &Simulation, since_ms: u64) -> RollbackRequest {
+    RollbackRequest {
+        targets: vec![Target::Key(simulation.get_peer_id(VANDAL))],
+        since_ms,
+        reason: "spam".to_owned(),
+        is_blocking: false,
+        trusts_timestamps: false,
+        is_confirmed: false,
+    }
+}
+
 /// Rolls back spam over video 0 and the new video 1. Returns the disk from before the rollback.
 fn roll_back_spam(simulation: &mut Simulation) -> Snapshot {
     let spam = sign_successors(simulation, VANDAL, VANDAL, 0..2);
     (0..5).for_each(|index| write_winners(simulation, index, &spam));
     let snapshot = simulation.take_snapshot(DAMAGED_PEER);
-    let request = RollbackRequest {
-        targets: vec![Target::Key(simulation.get_peer_id(VANDAL))],
-        since_ms: 0,
-        reason: "spam".to_owned(),
-        is_blocking: false,
-        trusts_timestamps: false,
-        is_confirmed: false,
-    };
+    let request = make_rollback(simulation, 0);
     simulation.call(0, |peer| {
         peer.start_rollback(request, |result| assert!(result.is_ok()))
     });
@@ -117,4 +121,57 @@ fn peer_that_lost_its_stored_marker_too_revokes_the_spam_again() {
         simulation.is_converged(),
         "a lost marker leaves revoked spam"
     );
+}
+
+#[test]
+fn rollback_after_lost_frames_revokes_no_earlier_edit_that_arrived_again() {
+    for is_restarted in [false, true] {
+        let mut simulation = start_members();
+        let snapshot = simulation.take_snapshot(0);
+        let edits = sign_successors(&simulation, VANDAL, VANDAL, 1..2);
+        (0..5).for_each(|index| write_winners(&simulation, index, &edits));
+        simulation.run_for(seconds(120));
+        let request = make_rollback(
+            &simulation,
+            START_UNIX_MS + simulation.get_time().as_millis() as u64,
+        );
+        // An absence that does not contain the start of the period.
+        simulation.run_for(seconds(60));
+        simulation.stop(0);
+        simulation.run_for(seconds(60));
+        simulation.start(0);
+        simulation.run_for(seconds(60));
+        let mut store = simulation.get_store(0).clone();
+        if is_restarted {
+            let tables = [Table::Sync, Table::Review];
+            let rows = tables.map(|table| store.list_metadata(table, &[], 100).unwrap());
+            simulation.restore(0, &snapshot);
+            for (table, rows) in tables.into_iter().zip(rows) {
+                for (key, value) in rows {
+                    let value = Some(value);
+                    let sequence = store.write(Write::Metadata { table, key, value });
+                    store.commit(sequence);
+                }
+            }
+            simulation.configure(0, |config, _| {
+                config.sync.disk_marker = Some(20);
+                config.sync.has_lost_frames = true;
+            });
+            simulation.start(0);
+        } else {
+            store.lose_writes(&snapshot);
+        }
+        simulation.run_for(seconds(60));
+        assert!(simulation.is_showing(0, &edits[0]));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        simulation.call(0, |peer| {
+            peer.start_rollback(request, move |result| sender.send(result).unwrap())
+        });
+        simulation.run_for(seconds(30));
+        let result = receiver.try_recv().unwrap();
+        assert!(
+            matches!(&result, Err(error) if error.to_string().contains("--trust-timestamps")),
+            "is_restarted {is_restarted}: {result:?}"
+        );
+    }
 }
