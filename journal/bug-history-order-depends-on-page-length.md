@@ -14,7 +14,8 @@ description, whose versions all counted as later than its absent winner. It also
 edits of 2 KB takes 14 s instead of 1 to 2 s.
 
 Listing everything by rank would be simpler, but puts a long run of rolled-back spam above the edits that followed the rollback. Serving versions by
-generation would order a history of any length, but needs another request, and the relations depend on the order by rank.
+generation would order a history of any length, but needs another request, and the relations depend on the order by rank. The remaining effect, measured on real processes
+with 1,020 rolled-back edits and 3 later ones: all 1,025 versions are listed, the later edits first, but the restoration is at index 1,000 instead of 3.
 
 **Test.** `history_of_a_removed_description_continues_after_an_undo`,
 `history_has_one_order_for_every_page_length`, `new_edits_between_pages_repeat_no_version_of_a_restored_video`, and

@@ -17,4 +17,7 @@ A model that tested this fix found two regressions. Read errors of 4 s made a sm
 unreadable frames count as lost. A longer error still needs the recovery: meanwhile the peer may have written lower winners, so readable frames do not undo it. And the winners of a recovery had no
 `shown` events, so `lagged` now follows `ready` after a loss.
 
+The start of those 20 s is not reset if a segment becomes readable and then unreadable again, so a later rebuild can skip frames at once. By the code, that needs a segment
+that an earlier rebuild left out, and every rebuild of such a store counts as a loss anyway. So it stays.
+
 **Test.** `rebuild_counts_unreadable_frames_as_lost_only_if_the_error_lasts`, `recovery_from_a_loss_of_data_is_reported_as_a_lag`, `running_peer_that_loses_winners_catches_up_before_it_answers` and `open_store_recovers_frames_that_become_readable_and_reports_the_change`.
