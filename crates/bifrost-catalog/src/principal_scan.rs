@@ -111,7 +111,7 @@ pub fn list_first_copies(
     });
     let mut superseded_at_ms = u64::MAX;
     let (mut child_arrivals, mut revoked_arrivals) = (BTreeMap::new(), BTreeMap::new());
-    let generation = reader.get_winner_version(key)?.generation;
+    let mut restored_at_ms = u64::MAX;
     let mut versions = Vec::from_iter(
         versions
             .into_iter()
@@ -128,11 +128,15 @@ pub fn list_first_copies(
         let arrived_at_ms = (replaced_arrivals.map(|(_, arrived_at_ms)| *arrived_at_ms))
             .chain(child_arrivals.get(&version.rank.id).copied())
             .fold(version.stored_at_ms.min(superseded_at_ms), u64::min);
+        if header.generation < version.generation {
+            restored_at_ms = restored_at_ms.min(version.stored_at_ms);
+        }
         *arrival = Arrival {
             unix_ms: arrived_at_ms,
             is_in_catalog: true,
             is_upper_bound: arrived_at_ms < version.stored_at_ms
-                || version.is_winner() && header.generation < generation,
+                || header.generation < version.generation
+                || restored_at_ms == version.stored_at_ms,
         };
         if arrived_at_ms == superseded_at_ms || !is_revoked(roles, version.get_headers()) {
             superseded_at_ms = arrived_at_ms;

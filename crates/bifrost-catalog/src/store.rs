@@ -148,6 +148,8 @@ pub struct VersionSummary {
     pub carried: Vec<CarriedHeader>,
     pub endorsement: Option<Signed<Endorsement>>,
     pub rank: Rank,
+    /// The generation of this copy. That of a restoration exceeds the signed one.
+    pub generation: u64,
     pub kind: VersionKind,
     /// The `unix_ms` with which it was written, or 0 for a retained edit.
     pub stored_at_ms: u64,
@@ -397,6 +399,7 @@ impl VersionSummary {
             carried: edit.carried.clone(),
             endorsement: edit.endorsement.clone(),
             rank: *edit.rank(),
+            generation: edit.generation(),
             kind,
             stored_at_ms,
         }

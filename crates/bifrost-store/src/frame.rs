@@ -263,6 +263,7 @@ impl CompressedEdit {
         Ok(VersionSummary {
             community,
             rank: rank.map_err(convert_decode_error)?,
+            generation: self.get_generation(),
             header: self.header,
             carried: self.carried,
             endorsement: self.endorsement.map(|endorsement| *endorsement),

@@ -212,3 +212,28 @@ fn restart_with_a_clock_that_stays_fast_makes_no_arrival_ambiguous() {
     start_rollback(&mut simulation, &request).unwrap();
     wait_until_titles(&mut simulation, &["Video 0"]);
 }
+
+#[test]
+fn superseded_edit_that_an_undo_has_brought_is_not_in_a_later_period() {
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 4, 0).with_catalog(1));
+    simulation.stop(1);
+    let request = begin_period(&simulation, 2);
+    submit_chain(&mut simulation, 0, &[(2, "Earlier")]);
+    let id = start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(10));
+    simulation.set_filter(|_, message| message.get_kind() != "custody");
+    simulation.start(1);
+    simulation.run_for(seconds(120));
+    let mut request = begin_period(&simulation, 2);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    wait_until_titles(&mut simulation, &["Earlier"]);
+    submit_chain(&mut simulation, 0, &[(2, "Spam")]);
+    let result = start_rollback_at(&mut simulation, 1, &request);
+    assert!(
+        matches!(result, Err(CommandError::Conflict(_))),
+        "{result:?}"
+    );
+    request.trusts_timestamps = true;
+    start_rollback_at(&mut simulation, 1, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Earlier"]);
+}
