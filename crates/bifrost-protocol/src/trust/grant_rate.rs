@@ -13,7 +13,8 @@ use crate::{Context, Instant};
 /// A moderator's peer blocks a signer whose backlog exceeds this multiple of its burst. An honest
 /// peer's restart resets its own count, and delays in the network compress its traffic.
 const OVERRUN_FACTOR: u32 = 3;
-/// The least backlog that counts as an overrun, whatever the grant's burst.
+/// The least backlog that counts as an overrun, whatever the grant's burst. An overrun also exceeds the
+/// burst by a minute of the rate, because the pushes from a stall of any peer arrive together.
 const MIN_OVERRUN_COUNT: u32 = 100;
 /// The number of tracked signers above which those without a backlog are dropped.
 const MIN_PRUNE_COUNT: usize = 16;
@@ -50,6 +51,7 @@ impl Context {
         let overrun_count = rate
             .burst
             .saturating_mul(OVERRUN_FACTOR)
+            .max(rate.burst.saturating_add(rate.per_minute))
             .max(MIN_OVERRUN_COUNT);
         if backlog > compute_cost(rate, overrun_count)
             && self.is_ready()

@@ -330,3 +330,25 @@ fn moderator_blocks_a_clear_overrun_but_not_a_catch_up() {
     wait_until_role(&mut simulation, seconds(0), 1, Role::Member);
     wait_until_converged(&mut simulation);
 }
+
+#[test]
+fn moderator_does_not_block_a_bot_whose_pushes_of_a_few_seconds_arrive_together() {
+    let mut config = SimulationConfig::with_members(11, 4);
+    config.policy.member_rate = Rate {
+        per_minute: 3000,
+        burst: 30,
+    };
+    let mut simulation = start_community(config);
+    let basis = Basis::Ordinary {
+        anchor: None,
+        edit_number: 1,
+    };
+    // A simulated pause drops packets, so the bot sends its edits of 4 s within 0.4 s instead.
+    for number in 0..200 {
+        let edit = sign_with_basis(&simulation, 2, number, basis, None, "Within the rate");
+        (simulation.call(2, |peer| peer.submit_foreign_edit(edit))).unwrap();
+        simulation.run_for(Duration::from_millis(2));
+    }
+    wait_until_converged(&mut simulation);
+    wait_until_role(&mut simulation, seconds(0), 2, Role::Member);
+}
