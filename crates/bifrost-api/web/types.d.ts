@@ -93,6 +93,8 @@ interface ReviewRow {
   item: ReviewItem;
   isQueued: boolean;
   decision: "accepted" | "rejected" | null;
+  /** Whether an acceptance has found a conflict that `item.merged` does not show. */
+  hasConflict?: boolean;
 }
 
 interface WatchedAuthor {

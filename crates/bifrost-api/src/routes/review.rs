@@ -6,11 +6,13 @@ use axum::{Json, Router};
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::moderation::{AuthorClass, MergeInput, ReviewFilter};
-use bifrost_record::{EditId, PeerId, merge_edit};
+use bifrost_protocol::sync::{HistoryQuery, HistoryScope};
+use bifrost_record::{EditId, MAX_COMPARED_VERSION_COUNT, PeerId, VerifiedEdit, merge_edit};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::edits::fetch_edit;
+use super::history::fetch_page;
 use super::merge::{MergeDocument, TextFields};
 use super::roles::{PageQuery, ReasonBody, run_command};
 use crate::documents::{DecisionDocument, VersionDocument};
@@ -19,6 +21,9 @@ use crate::parse_video_id;
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 use crate::video_aliases::resolve_alias;
+
+/// Limit on the history requests of one acceptance.
+const MAX_ANCESTOR_PAGE_COUNT: usize = 16;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -105,6 +110,29 @@ async fn list_review_queue(
         .await
 }
 
+/// Fetches the ancestors of the winner that this peer lacks, and that can build on the reviewed `edit`.
+async fn fetch_ancestors(state: &ApiState, edit: &VerifiedEdit) -> ApiResult<Vec<VerifiedEdit>> {
+    let mut ancestors = Vec::new();
+    for _ in 0..MAX_ANCESTOR_PAGE_COUNT {
+        let (reviewed, fetched) = (edit.clone(), ancestors.clone());
+        let gap = state.call(move |peer| peer.find_acceptance_gap(&reviewed, &fetched));
+        let Some((rank, id)) = gap.await? else {
+            break;
+        };
+        let query = HistoryQuery {
+            key: edit.key(),
+            before: Some(rank),
+            limit: MAX_COMPARED_VERSION_COUNT,
+        };
+        let page = fetch_page(state, query, HistoryScope::UntilFound(id)).await?;
+        if page.versions.iter().all(|version| version.id() != id) {
+            break;
+        }
+        ancestors.extend(page.versions);
+    }
+    Ok(ancestors)
+}
+
 async fn accept_edit(
     State(state): State<ApiState>,
     Path(id): Path<EditId>,
@@ -149,8 +177,13 @@ async fn accept_edit(
         }
         input.resolution = Some(resolution);
         input.winner_id = body.parent.or(winner.map(|winner| winner.version_id()));
-    } else if let Some(parent_id) = edit.parent() {
-        input.base = fetch_edit(&state, parent_id, is_local).await?;
+    } else {
+        if let Some(parent_id) = edit.parent() {
+            input.base = fetch_edit(&state, parent_id, is_local).await?;
+        }
+        if !is_local {
+            input.ancestors = fetch_ancestors(&state, &edit).await?;
+        }
     }
     let decision = run_command(&state, move |peer| {
         let reviewed_id = peer.get_reviewed_edit(&id)?.id();

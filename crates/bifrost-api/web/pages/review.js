@@ -1,6 +1,6 @@
 // The review queue. New items are appended and decided ones stay, so that no item moves under the pointer.
 
-import { fetchEdit, fetchJson, hasStatus, sendJson } from "../api.js";
+import { ApiError, fetchEdit, fetchJson, hasStatus, sendJson } from "../api.js";
 import {
   openReasonDialog,
   renderButton,
@@ -50,6 +50,7 @@ function renderRowActions(row) {
     try {
       row.decision = (await sendJson("POST", `/v1/review/${editId}/${action}`, body)).decision;
     } catch (error) {
+      row.hasConflict ||= error instanceof ApiError && error.problem.code === "merge_conflict";
       // Another moderator may have decided since the row was loaded.
       if (hasStatus(error, 404) || hasStatus(error, 409))
         row.decision = (await fetchEdit(editId))?.review?.decision ?? null;
@@ -77,7 +78,7 @@ function renderRowActions(row) {
     row.decision || !row.isQueued
       ? renderBadge(row.decision ?? "no longer waiting", row.decision === "accepted" ? "success" : "neutral")
       : [
-          row.item.merged?.conflicts.length
+          row.hasConflict || row.item.merged?.conflicts.length
             ? resolveButton
             : renderButton("Accept", () => submitDecision("accept"), "small primary"),
           renderButton("Reject", openRejectDialog, "small"),

@@ -33,6 +33,8 @@ const MAX_PUSHED_COUNT: usize = 16;
 pub struct MergeInput {
     /// The edit's parent, in case this peer does not store it.
     pub base: Option<VerifiedEdit>,
+    /// The ancestors of the winner that [`crate::Peer::find_acceptance_gap`] has named.
+    pub ancestors: Vec<VerifiedEdit>,
     /// The text to publish in place of the merge's result.
     pub resolution: Option<Body>,
     /// If set, accepting fails unless this version is the winner.
@@ -175,7 +177,11 @@ impl Moderation {
         }
         let mut body = match input.resolution {
             Some(body) => body,
-            None => self.merge_accepted_edit(context, edit, input.base, winner)?,
+            None => {
+                let body = self.merge_accepted_edit(context, edit, input.base, winner)?;
+                self.check_unapplied(context, edit, &body, winner, &input.ancestors)?;
+                body
+            }
         };
         if let Some(winner) = winner.filter(|winner| {
             winner.body.has_equal_text(&body) && winner.is_protected() == protected
@@ -204,10 +210,7 @@ impl Moderation {
     ) -> Result<Body, CommandError> {
         let read_parent = |id| {
             (base.clone().filter(|base| base.id() == id))
-                .or_else(|| context.reader.get_edit(&id).ok()?)
-                .or_else(|| {
-                    (self.get_reviewed_edit(context, &id).ok()).filter(|edit| edit.id() == id)
-                })
+                .or_else(|| self.read_held_edit(context, &id))
                 .ok_or(CommandError::Merge(ConflictCause::MissingHistory))
         };
         let parent = edit.parent().map(read_parent).transpose()?;

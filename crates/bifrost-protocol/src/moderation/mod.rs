@@ -25,6 +25,7 @@
 mod applied_edits;
 mod decision;
 mod decision_polling;
+mod descent;
 mod enforcement;
 mod in_flight;
 mod log;

@@ -1,6 +1,6 @@
 //! The commands and queries of the `moderation` component.
 
-use bifrost_record::{EditId, PeerId, VerifiedEdit, VideoId};
+use bifrost_record::{EditId, PeerId, Rank, VerifiedEdit, VideoId};
 
 use crate::Peer;
 use crate::errors::CommandError;
@@ -33,6 +33,16 @@ impl Peer {
     ) -> Result<ReviewPage, CommandError> {
         self.moderation
             .list_review_queue(&self.context, filter, offset, limit)
+    }
+
+    /// Returns the rank and the missing parent of an ancestor of the winner, if that parent can build
+    /// on the reviewed `edit`. `ancestors` are those that the caller has fetched so far.
+    pub fn find_acceptance_gap(
+        &self,
+        edit: &VerifiedEdit,
+        ancestors: &[VerifiedEdit],
+    ) -> Option<(Rank, EditId)> {
+        (self.moderation).find_acceptance_gap(&self.context, edit, ancestors)
     }
 
     /// Accepts or rejects the edit `id`, as [`Self::accept_reviewed_edit`] describes.

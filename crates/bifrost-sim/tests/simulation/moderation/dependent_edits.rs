@@ -1,6 +1,8 @@
 //! Edits that a revocation invalidates, although its issuer has not judged them.
 
-use bifrost_protocol::authoring::Outcome;
+use bifrost_protocol::authoring::{ConflictCause, Outcome};
+use bifrost_protocol::authority::CommandError;
+use bifrost_protocol::moderation::MergeInput;
 use bifrost_protocol::store::VersionKind;
 
 use super::decisions::decide_review;
@@ -409,4 +411,44 @@ fn returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds() {
     simulation.run_for(seconds(900));
     assert!(simulation.is_converged());
     assert!(list_queue(&simulation, 0).is_empty());
+}
+
+#[test]
+fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed() {
+    let mut simulation = start_with_one_video(14);
+    isolate_owner(&mut simulation);
+    simulation.stop(MODERATOR);
+    let addition = add_tag(&mut simulation, 2, "oscar");
+    simulation.stop(4);
+    let parent = set_title(&mut simulation, 2, "Corrected");
+    let removal = change_body(&mut simulation, 3, |body| {
+        body.tags.retain(|tag| tag != "oscar")
+    });
+    set_role_at_owner(&mut simulation, 2, Role::Blocked);
+    simulation.heal();
+    simulation.wait_until_shown(seconds(300), &removal);
+    simulation.start(4);
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&addition]);
+    let gap = simulation.get_peer(0).find_acceptance_gap(&addition, &[]);
+    assert_eq!(gap, Some((*removal.rank(), parent.id())));
+    for (ancestors, expected_cause) in [
+        (vec![], ConflictCause::MissingHistory),
+        (
+            vec![parent],
+            ConflictCause::Overlap(vec![bifrost_record::Field::Tags]),
+        ),
+    ] {
+        let input = MergeInput {
+            ancestors,
+            ..MergeInput::default()
+        };
+        let result = simulation.call(0, |peer| {
+            peer.accept_reviewed_edit(&addition.id(), input, "")
+        });
+        assert!(
+            matches!(&result, Err(CommandError::Merge(cause)) if *cause == expected_cause),
+            "{result:?}"
+        );
+    }
+    assert!(simulation.is_showing(0, &removal));
 }
