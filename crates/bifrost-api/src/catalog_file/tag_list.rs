@@ -25,15 +25,28 @@ pub(super) fn parse_tags(text: &str) -> Result<Vec<String>, String> {
         return Ok(tags);
     }
     match items {
-        Some(items) if items.starts_with(['\'', '{', '[']) || items.contains('"') => Err(format!(
-            "tags is not a list of strings: {text:.60}; expected text such as a, b or [\"a\", \"b\"]"
-        )),
+        Some(items) if items.starts_with(['\'', '{', '[']) || has_quoted_item(items) => {
+            Err(format!(
+                "tags is not a list of strings: {text:.60}; expected text such as a, b or [\"a\", \"b\"]"
+            ))
+        }
         // `(1999)` and `[HD], [x264]` are tags with brackets of their own.
         Some(items) if !text.starts_with('(') && !items.contains([']', '}']) => {
             Ok(split_tags(items))
         }
         _ => Ok(split_tags(text)),
     }
+}
+
+/// Returns whether `items` has a quotation mark, or a Python string such as `'a'` or `u'a'`.
+fn has_quoted_item(items: &str) -> bool {
+    let mut parts = items.split(',').map(str::trim);
+    let is_opening = |part: &str| {
+        ["'", "u'", "b'"]
+            .iter()
+            .any(|start| part.starts_with(start))
+    };
+    items.contains('"') || parts.clone().any(is_opening) && parts.any(|part| part.ends_with('\''))
 }
 
 fn split_tags(text: &str) -> Vec<String> {

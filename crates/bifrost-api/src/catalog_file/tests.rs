@@ -216,6 +216,9 @@ fn printed_lists_of_tags_are_parsed_or_refused() {
         assert_eq!(tag_list::parse_tags(text).unwrap(), expected_tags);
     }
     let deep_list = format!("['a', {}]", "[".repeat(500_000));
+    for text in ["[1999, 'a']", "[None, 'a, b']", "[u'a', u'b']"] {
+        assert!(tag_list::parse_tags(text).is_err(), "{text}");
+    }
     for text in ["[{'id': 16}]", "['a' 'b']", "{a,\"b c\"}", &deep_list] {
         assert!(tag_list::parse_tags(text).is_err(), "{text:.20}");
     }

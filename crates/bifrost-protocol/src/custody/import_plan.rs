@@ -120,7 +120,7 @@ pub(super) fn plan_row(
     };
     if is_restored || is_edited {
         let is_seen = (winner.as_ref().zip(row.base))
-            .is_some_and(|(winner, base)| is_winner_seen(reader, importer, winner, base));
+            .is_some_and(|(winner, base)| is_winner_seen(reader, importer, winner, base, &body));
         if !is_seen && !options.should_overwrite {
             return Err(ImportOutcome::Skipped);
         }
@@ -134,22 +134,27 @@ pub(super) fn plan_row(
 }
 
 /// Returns whether `winner` is the exported version `base`, or what `importer` made of it with
-/// earlier corrections of the file.
+/// earlier corrections of the file. A `body` that takes one back may be from another file.
 fn is_winner_seen(
     reader: &dyn StoreReader,
     importer: PeerId,
     winner: &VerifiedEdit,
     base: EditId,
+    body: &Body,
 ) -> bool {
     let is_own_update = |edit: &VerifiedEdit| {
         edit.author() == importer
             && edit.body.summary == UPDATED_SUMMARY
             && edit.original().is_none()
     };
-    let is_child_of_base = |edit: VerifiedEdit| {
-        (edit.parent()).is_some_and(|id| {
-            base == id || base == compute_restoration_id(edit.signed_generation(), &id)
-        })
+    let is_base = |edit: &VerifiedEdit, id: &EditId| {
+        base == *id || base == compute_restoration_id(edit.signed_generation(), id)
+    };
+    let keeps_corrections = |exported: VerifiedEdit| {
+        let (exported, current) = (&exported.body, &winner.body);
+        (body.title != exported.title || body.title == current.title)
+            && (body.tags != exported.tags || body.tags == current.tags)
+            && (body.synopsis != exported.synopsis || body.synopsis == current.synopsis)
     };
     [winner.id(), winner.version_id()].contains(&base)
         || std::iter::successors(Some(winner.clone()), |edit| {
@@ -157,7 +162,9 @@ fn is_winner_seen(
         })
         .take(MAX_CORRECTION_COUNT)
         .take_while(is_own_update)
-        .any(is_child_of_base)
+        .find_map(|edit| edit.parent().filter(|id| is_base(&edit, id)))
+        .and_then(|id| reader.get_edit(&id).ok()?)
+        .is_some_and(keeps_corrections)
 }
 
 /// Returns whether an import created the description, and only imports of `importer` changed it.

@@ -80,12 +80,7 @@ impl Query {
         if let Some((phrase, remainder)) =
             quoted_text.and_then(|text| text.split_once(QUOTATION_MARKS))
         {
-            let mut terms =
-                Vec::from_iter(split_words(&fold_text(phrase)).iter().flat_map(list_terms));
-            self.fixed_conditions.extend(match terms.len() {
-                ..=1 => terms.pop().map(|(_, term)| Condition::Term(term)),
-                _ => Some(Condition::Phrase(terms)),
-            });
+            (self.fixed_conditions).extend(build_phrase_condition(&fold_text(phrase)));
             return remainder;
         }
         let (chunk, remainder) = text.split_once(char::is_whitespace).unwrap_or((text, ""));
@@ -201,6 +196,39 @@ pub(super) fn score_length(norm_id: u8) -> f32 {
     1.0 / (1.0 + f32::from(norm_id))
 }
 
+/// Matches the words of a phrase as they are separated, or else without their inner punctuation.
+fn build_phrase_condition(folded_phrase: &str) -> Option<Condition> {
+    let words = split_words(folded_phrase);
+    let mut term_lists = vec![Vec::from_iter(words.iter().flat_map(list_terms))];
+    for strongest in [
+        Separator::Apostrophe,
+        Separator::Hyphen,
+        Separator::Punctuation,
+    ] {
+        let compounds = words.chunk_by(|_, next| next.separator <= strongest);
+        term_lists.push(Vec::from_iter(compounds.flat_map(
+            |compound| match compound {
+                [word] => list_terms(word),
+                _ => vec![(compound[0].position, join_words(compound))],
+            },
+        )));
+    }
+    term_lists.dedup();
+    let mut conditions =
+        Vec::from_iter(
+            term_lists
+                .into_iter()
+                .filter_map(|mut terms| match terms.len() {
+                    ..=1 => terms.pop().map(|(_, term)| Condition::Term(term)),
+                    _ => Some(Condition::Phrase(terms)),
+                }),
+        );
+    match conditions.len() {
+        ..=1 => conditions.pop(),
+        _ => Some(Condition::Any(conditions)),
+    }
+}
+
 /// Returns the positions and terms by which a query looks `word` up.
 fn list_terms(word: &Word) -> Vec<(u32, String)> {
     if !word.is_unspaced {
@@ -308,8 +336,9 @@ mod tests {
         ];
         for (left, right) in cases {
             assert!(is_match(left, right) && is_match(right, left), "{left:?}");
+            let query = format!("\"{left}\" \"{right}\"");
             assert!(
-                is_match(left, &format!("\"{left}\" \"{right}\"")),
+                is_match(left, &query) && is_match(right, &query),
                 "{left:?}"
             );
         }

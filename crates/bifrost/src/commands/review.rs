@@ -69,6 +69,9 @@ struct Decision {
 /// just after its last.
 pub fn format_changes(old: &Value, new: &Value) -> String {
     let mut text = String::new();
+    if new["deleted"] == true && old["deleted"] != true {
+        text += "  deletes the description\n";
+    }
     for name in ["title", "tags", "synopsis"]
         .into_iter()
         .filter(|name| old[name] != new[name])
@@ -178,6 +181,14 @@ pub fn format_decision(decision: &Value) -> String {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
+
+    #[test]
+    fn deletion_is_labeled() {
+        let old = json!({ "title": "Tide", "deleted": false });
+        let new = json!({ "title": "", "deleted": true });
+        assert!(super::format_changes(&old, &new).contains("deletes the description"));
+        assert!(!super::format_changes(&new, &old).contains("deletes"));
+    }
 
     #[test]
     fn excerpt_has_every_change() {

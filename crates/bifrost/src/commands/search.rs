@@ -73,8 +73,17 @@ impl Search {
 
 /// Restores the quotation marks that the shell removed from `tag:"film noir"`.
 fn quote_tag_argument(argument: String) -> String {
-    match argument.strip_prefix("tag:") {
-        Some(tag) if tag.contains(' ') && !tag.contains(['"', ':']) => format!("tag:\"{tag}\""),
+    let lowercase_argument = argument.to_ascii_lowercase();
+    match argument.split_once(':') {
+        // An argument with a quotation mark or a second operator is a whole query.
+        Some((operator, tag))
+            if operator.eq_ignore_ascii_case("tag")
+                && tag.contains(' ')
+                && !tag.contains('"')
+                && !lowercase_argument.contains(" tag:") =>
+        {
+            format!("tag:\"{tag}\"")
+        }
         _ => argument,
     }
 }

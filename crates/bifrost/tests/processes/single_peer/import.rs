@@ -169,3 +169,18 @@ fn exported_row_is_a_valid_body_of_an_edit() {
     row["title"] = json!("Tides");
     assert_eq!(peer.send_json("PUT", VIDEO_PATH, row).status, 202);
 }
+
+#[test]
+fn older_export_does_not_revert_a_later_imported_correction() {
+    let peer = TestPeer::start_founder();
+    let body = json!({ "title": "Nigth", "synopsis": "Old", "protect": false });
+    peer.send_json("PUT", VIDEO_PATH, body);
+    let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
+    let corrected_export = export.replace("Nigth", "Night");
+    assert_eq!(import_csv(&peer, &corrected_export, &[]), [0, 1, 0]);
+    for text in [export.replace("Old", "New"), export] {
+        assert_eq!(import_csv(&peer, &text, &[]), [0, 0, 1]);
+    }
+    let text = corrected_export.replace("Old", "New");
+    assert_eq!(import_csv(&peer, &text, &[]), [0, 1, 0]);
+}

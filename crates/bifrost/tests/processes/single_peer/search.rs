@@ -261,3 +261,26 @@ fn infohash_is_found_although_the_index_does_not_fit() {
         "Tide 7"
     );
 }
+
+#[test]
+fn quoted_parts_match_despite_their_punctuation() {
+    let peer = TestPeer::start_founder();
+    let tag = "Star Trek: Voyager";
+    peer.run_edit(&[
+        "edit",
+        VIDEO_ID,
+        "--title",
+        "Spiderman Returns",
+        "--tags",
+        tag,
+    ]);
+    let queries = [
+        "tag:Star Trek: Voyager",
+        "TAG:Star Trek: Voyager",
+        "\"spider-man returns\"",
+        "\"spider-man\"",
+        "\"returns spider-man\"",
+    ];
+    let counts = queries.map(|query| list_titles(&peer.run_json(&["search", query])).len());
+    assert_eq!(counts, [1, 1, 1, 1, 0]);
+}
