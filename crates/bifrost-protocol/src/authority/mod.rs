@@ -10,6 +10,7 @@ mod commands;
 mod invite;
 mod push;
 mod reconciliation;
+mod restored_invites;
 mod role_command;
 mod rollback;
 mod rollback_period;
@@ -199,6 +200,7 @@ impl AuthorityComponent {
         has_unauthorized |= !pages.is_empty();
         if !added_records.is_empty() {
             context.notify_roles_changed();
+            self.close_uncountable_invites(context, &added_records);
         }
         result?;
         Ok((added_records, has_unauthorized))

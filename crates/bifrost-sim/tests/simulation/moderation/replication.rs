@@ -289,3 +289,30 @@ fn returning_peer_gets_9000_governing_records() {
     simulation.start(1);
     wait_until_converged(&mut simulation);
 }
+
+#[test]
+fn restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant() {
+    use super::invites::{create_invite, join_with_ticket, start_without_newcomers};
+
+    let mut simulation = start_without_newcomers(13, 5, 3, true);
+    simulation.stop(1);
+    simulation.configure(1, |config, _| config.sync.disk_marker = Some(100));
+    simulation.start(1);
+    simulation.wait_until_ready();
+    let ticket = create_invite(&mut simulation, 1, 1);
+    let backup = simulation.take_snapshot(1);
+    join_with_ticket(&mut simulation, 6, &ticket);
+    wait_until_role(&mut simulation, seconds(30), 6, Role::Member);
+    roll_back_key(&mut simulation, 1, false);
+    wait_until_role(&mut simulation, seconds(30), 6, Role::Guest);
+    simulation.restore(1, &backup);
+    simulation.configure(1, |config, _| config.sync.disk_marker = Some(200));
+    simulation.start(1);
+    simulation.wait_until_ready();
+    join_with_ticket(&mut simulation, 7, &ticket);
+    let new_ticket = create_invite(&mut simulation, 1, 1);
+    join_with_ticket(&mut simulation, 8, &new_ticket);
+    simulation.run_for(seconds(60));
+    wait_until_role(&mut simulation, seconds(0), 7, Role::Guest);
+    wait_until_role(&mut simulation, seconds(0), 8, Role::Member);
+}
