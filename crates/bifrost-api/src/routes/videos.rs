@@ -105,8 +105,8 @@ impl EditBody {
         let (Some(seen_id), Some(parent)) = (seen_id, self.parent) else {
             return Ok(());
         };
-        let seen_edit = state.get_reader().get_edit(&seen_id).ok().flatten();
-        if seen_edit.as_ref().is_some_and(|edit| edit.video() != video) {
+        let seen_edit = state.get_reader().get_edit(&seen_id);
+        if matches!(&seen_edit, Ok(Some(edit)) if edit.video() != video) {
             return Ok(());
         }
         let is_precondition = match state.get_winner(video).await? {
@@ -116,8 +116,8 @@ impl EditBody {
                 parent == winner.parent()
             }
             Some(winner) => parent != Some(winner.version_id()) && self.is_reply_for(video),
-            // An unknown edit can be from another community.
-            None => self.is_reply_for(video) && seen_edit.is_some(),
+            // An unknown edit can be from another community, but an unreadable one is from this one.
+            None => self.is_reply_for(video) && !matches!(seen_edit, Ok(None)),
         };
         if is_precondition {
             self.parent = Some(Some(seen_id));

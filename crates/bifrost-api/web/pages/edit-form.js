@@ -43,15 +43,35 @@ function isSameText(left, right) {
   return JSON.stringify(selectText(left)) === JSON.stringify(selectText(right));
 }
 
-/** Gives each line of `text` the line break that it has in `original`, and a new one the first. @param {string} text @param {string} original */
+/**
+ * Gives each line of `text` the line break of the nearest equal line of `original`, or else of the line that it replaces.
+ * @param {string} text @param {string} original
+ */
 function restoreLineBreaks(text, original) {
-  // The parts are lines and line breaks in turn.
-  const parts = original.split(/(\r\n?|\n)/);
-  const lineBreaks = new Map();
-  for (let index = 1; index < parts.length; index += 2) lineBreaks.set(parts[index - 1], parts[index]);
+  const [oldLines, lineBreaks] = [original.split(/\r\n?|\n/), original.match(/\r\n?|\n/g) ?? []];
   const lines = text.split("\n");
-  const lastLine = lines.pop();
-  return lines.map((line) => line + (lineBreaks.get(line) ?? parts[1] ?? "\n")).join("") + lastLine;
+  if (new Set(lineBreaks).size <= 1) return lines.join(lineBreaks[0] ?? "\n");
+  /** @type {Map<string, number[]>} */
+  const oldIndexes = new Map();
+  for (const [index, line] of oldLines.entries()) {
+    if (!oldIndexes.get(line)?.push(index)) oldIndexes.set(line, [index]);
+  }
+  let oldIndex = -1;
+  const restoredLines = lines.slice(0, -1).map((line) => {
+    const expectedIndex = ++oldIndex;
+    if (oldLines[expectedIndex] !== line) {
+      const getDistance = (/** @type {number} */ index) => Math.abs(index - expectedIndex);
+      const indexes = oldIndexes.get(line) ?? [expectedIndex];
+      oldIndex = indexes.reduce((nearest, index) => (getDistance(index) < getDistance(nearest) ? index : nearest));
+    }
+    return line + (lineBreaks[oldIndex] ?? lineBreaks[0] ?? "\n");
+  });
+  // A carriage return and the line feed of an empty line would be one line break.
+  return (
+    restoredLines
+      .map((line, index) => (line === "\n" && restoredLines[index - 1]?.endsWith("\r") ? "\r\n" : line))
+      .join("") + lines.at(-1)
+  );
 }
 
 /** Controls normalize line breaks, so an untouched field reads back as the value that was written. */

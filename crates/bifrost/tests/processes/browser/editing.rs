@@ -209,3 +209,25 @@ fn check_unchanged_form_of_moderator(scenario: &Scenario) -> Result<()> {
         .wait_for_text("the text equals the current version")
         .map(drop)
 }
+
+#[test]
+fn form_keeps_mixed_line_breaks() -> Result<()> {
+    run_scenario(
+        &[(Role::Moderator, 1), (Role::Member, 4)],
+        &[|scenario| {
+            let old_text = "One.\r\n\r\nTwo.\n\nThree.\n\r\nFour.\nFive.";
+            scenario.patch_video(MODERATOR, 0, json!({ "synopsis": old_text }))?;
+            let route = scenario.get_video_route(0);
+            let browser = scenario.show_route(MODERATOR, &format!("{route}/edit"))?;
+            browser.replace_text("synopsis", "First.\n\nTwo.\n\nThree.\n\nFourth.\nFive.")?;
+            browser.press_control("Publish")?;
+            let synopsis = retry_until_ok(|| {
+                let winner = scenario.call_api(MODERATOR, "GET", &format!("/v1{route}"), None)?;
+                ensure!(winner["synopsis"] != old_text, "{winner}");
+                Ok(winner["synopsis"].clone())
+            })?;
+            assert_eq!(synopsis, "First.\r\n\r\nTwo.\n\nThree.\n\r\nFourth.\nFive.");
+            Ok(())
+        }],
+    )
+}
