@@ -13,7 +13,11 @@ use crate::store::{Table, visit_metadata};
 use crate::{Channel, Context, LinkId};
 
 /// Limit on the closures that are read from one link.
-const MAX_RECEIVED_COUNT: usize = 4096;
+const MAX_RECEIVED_COUNT: usize = 1 << 17;
+/// Limit on the closures of one message.
+const MAX_MESSAGE_LENGTH: usize = 4096;
+/// The closures that answer one `Recall`. Each page of edits takes one too, and is far shorter.
+const RETURNED_PAGE_LENGTH: usize = 512;
 /// Each new neighbor gets this many of the newest own closures, up to this age.
 const MAX_REPEATED_COUNT: usize = 64;
 const MAX_REPEATED_AGE_MS: u64 = 30 * 86_400_000;
@@ -22,6 +26,8 @@ const MAX_REPEATED_AGE_MS: u64 = 30 * 86_400_000;
 pub(super) struct ClosureLinkState {
     has_sent: bool,
     received_count: usize,
+    /// The neighbor's closures that are still to be returned. `None` before its first `Recall`.
+    unreturned: Option<Vec<Closure>>,
 }
 
 fn make_own_closure(context: &Context, id: EditId) -> Closure {
@@ -75,18 +81,20 @@ fn send_closures(context: &mut Context, link: LinkId, closures: Vec<Closure>) {
     }
 }
 
-/// Sends the neighbor on `link`, which has lost its disk, its own closures.
-pub(super) fn return_closures(context: &mut Context, link: LinkId) {
-    let closures = list_closures(context, context.links[&link].peer).into_iter();
-    let closures = closures.take(MAX_RECEIVED_COUNT - MAX_REPEATED_COUNT);
-    send_closures(
-        context,
-        link,
-        closures.map(|(closure, _)| closure).collect(),
-    );
-}
-
 impl Custody {
+    /// Sends the neighbor on `link`, which has lost its disk, the next page of its own closures.
+    pub(super) fn return_closures(&mut self, context: &mut Context, link: LinkId) {
+        if let Some(state) = self.get_custody_link(context, link) {
+            let closures = state.closures.unreturned.get_or_insert_with(|| {
+                let closures = list_closures(context, context.links[&link].peer).into_iter();
+                let closures = closures.take(MAX_RECEIVED_COUNT - MAX_REPEATED_COUNT);
+                closures.map(|(closure, _)| closure).collect()
+            });
+            let rest = closures.split_off(RETURNED_PAGE_LENGTH.min(closures.len()));
+            send_closures(context, link, std::mem::replace(closures, rest));
+        }
+    }
+
     /// Tells the neighbors that this peer's user has ended the conflict of the edit `id`.
     pub(crate) fn publish_closure(&mut self, context: &mut Context, id: EditId) {
         let closure = make_own_closure(context, id);
@@ -125,9 +133,9 @@ impl Custody {
         link: LinkId,
         mut closures: Vec<Closure>,
     ) -> Result<(), Violation> {
-        if !(1..=MAX_RECEIVED_COUNT).contains(&closures.len()) {
+        if !(1..=MAX_MESSAGE_LENGTH).contains(&closures.len()) {
             return Err(Violation(format!(
-                "a message has {} closures; expected 1 to {MAX_RECEIVED_COUNT}",
+                "a message has {} closures; expected 1 to {MAX_MESSAGE_LENGTH}",
                 closures.len()
             )));
         }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use bifrost_record::{Edit, EditId, PeerId, RoleTable, Validity, VideoKey};
 
 use super::archive::{collect_batch, verify_batch};
-use super::closures::return_closures;
 use super::{Custody, CustodyMessage, check_batch_length};
 use crate::events::PeerEvent;
 use crate::message::Violation;
@@ -266,8 +265,8 @@ impl Custody {
         {
             if state.recall.start_position.is_none() {
                 state.recall.start_position = Some(context.reader.get_last_position());
-                return_closures(context, link);
             }
+            self.return_closures(context, link);
             self.recall.requesting_links.insert(link);
             self.answer_recall_request(context);
         }
