@@ -66,6 +66,11 @@ impl From<&VerifiedEdit> for Node {
 }
 
 impl Node {
+    /// Returns the edit that this version reapplies or accepts.
+    pub fn get_merged_id(&self) -> Option<EditId> {
+        self.original.or(self.accepted_id)
+    }
+
     /// Returns whether this version reapplies or accepts one of `change_ids`.
     pub fn is_merge_of(&self, change_ids: &[EditId]) -> bool {
         (self.original.iter().chain(&self.accepted_id)).any(|id| change_ids.contains(id))
@@ -74,10 +79,7 @@ impl Node {
     /// Returns whether this version may repeat the change of `other`. A shared reapplication names
     /// only the last of its author's edits.
     pub fn may_repeat_change(&self, other: &Node) -> bool {
-        self.is_merge_of(&[other
-            .original
-            .or(other.accepted_id)
-            .unwrap_or(other.rank.id)])
+        self.is_merge_of(&[other.get_merged_id().unwrap_or(other.rank.id)])
             || self.original.is_some() && self.author == other.author
     }
 }
@@ -116,6 +118,17 @@ impl<'a> Ancestry<'a> {
             chain: vec![winner],
             is_parent_missing: false,
         }
+    }
+
+    pub fn get_winner_id(&self) -> EditId {
+        self.chain[0].rank.id
+    }
+
+    /// Returns whether `version` reapplies or accepts an edit that can be by `author`.
+    pub fn may_merge_edit_of(&self, version: &Node, author: PeerId) -> bool {
+        version.original.is_some() && version.author == author
+            || (version.accepted_id)
+                .is_some_and(|id| self.read_node(&id).is_none_or(|node| node.author == author))
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -209,7 +222,7 @@ impl<'a> Ancestry<'a> {
     }
 
     /// A corrupt version counts as missing, so that it is fetched.
-    fn read_node(&self, id: &EditId) -> Option<Node> {
+    pub fn read_node(&self, id: &EditId) -> Option<Node> {
         let read_stored_node = || self.reader.get_edit(id).ok()?.as_ref().map(Node::from);
         (self.fetched.nodes.get(id).copied()).or_else(read_stored_node)
     }

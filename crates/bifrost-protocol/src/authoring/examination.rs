@@ -228,8 +228,15 @@ impl Examiner<'_> {
                 is_concurrent: false,
             });
         }
-        // Without a fork, the last examination has seen all below the gap.
-        match gap.filter(|(child, _)| is_fork && self.fetched.can_fetch_parent(child)) {
+        // Otherwise an earlier examination has seen all below the gap, and had the same valid attempts.
+        let is_due = || {
+            is_fork
+                || own.entry.state != State::Rejected
+                || self.roles.list_revocations().any(|status| {
+                    (self.roles.list_target_keys(status.revocation.target)).contains(&self.author)
+                })
+        };
+        match gap.filter(|(child, _)| self.fetched.can_fetch_parent(child) && is_due()) {
             Some((child, rank)) => Err(ExaminationError::MissingAncestors {
                 child: Box::new(child),
                 min_rank: Box::new(rank),
@@ -533,31 +540,28 @@ impl Examiner<'_> {
         }
     }
 
-    /// Returns whether a version since the last examination may reapply a lost ancestor of `own`.
+    /// Returns whether a version since the last examination may reapply or accept a lost ancestor of `own`.
     /// That could replace the change, although no person has seen it.
     fn may_reapply_ancestor(&self, own: &OwnEdit, transition: &mut Transition<'_>) -> bool {
         let (Some(rank), ancestry) = (transition.common_ancestor, &mut transition.ancestry) else {
             return true;
         };
         let mut reapplications = ancestry.list_ancestors(Some(rank));
-        reapplications.retain(|node| node.original.is_some());
+        reapplications.retain(|node| node.get_merged_id().is_some());
         if reapplications.is_empty() {
             return false;
         }
         // A shared reapplication names only the last of its author's edits.
+        let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
         let is_reapplying = |edit: &VerifiedEdit| {
-            reapplications
-                .iter()
-                .any(|node| node.author == edit.author())
+            (reapplications.iter()).any(|node| ancestry.may_merge_edit_of(node, edit.author()))
         };
-        ancestry
-            .find_common_ancestor(own.entry.rank)
-            .is_none_or(|fork_rank| {
-                (self
-                    .iter_ancestors(own)
-                    .find(|edit| *edit.rank() == fork_rank || is_reapplying(edit)))
-                .is_none_or(|edit| *edit.rank() != fork_rank)
-            })
+        fork_rank.is_none_or(|fork_rank| {
+            (self
+                .iter_ancestors(own)
+                .find(|edit| *edit.rank() == fork_rank || is_reapplying(edit)))
+            .is_none_or(|edit| *edit.rank() != fork_rank)
+        })
     }
 
     /// Returns the state of `own`, whose reapplication or accepting edit `witness` is an ancestor of
@@ -574,7 +578,7 @@ impl Examiner<'_> {
         let lost_ids = self.list_lost_ancestors(own, &mut transition.ancestry, is_foreign);
         let mut is_concurrent = false;
         for id in &lost_ids {
-            let is_match = |node: &Node| node.original == Some(*id);
+            let is_match = |node: &Node| node.is_merge_of(&[*id]);
             let Descent::Found(node) = transition.ancestry.find_ancestor(&witness, is_match) else {
                 is_concurrent = true;
                 continue;
@@ -600,13 +604,21 @@ impl Examiner<'_> {
                 return self.rebase_edit(own, None, later_edits, &lost_ids, transition);
             }
         }
-        if self.lacks_lost_ancestor(own, &mut transition.ancestry) {
-            is_concurrent = true;
-            if !own.is_included_in(transition.winner)
-                && self.is_undone_by_unknown_original(own, witness, &mut transition.ancestry)
-            {
-                return Ok(State::Conflict(ConflictCause::MissingHistory));
-            }
+        let has_gap = self.lacks_lost_ancestor(own, &mut transition.ancestry);
+        is_concurrent |= has_gap;
+        if is_concurrent
+            && !own.is_included_in(transition.winner)
+            && self.is_undone_by_unnamed_ancestor(
+                own,
+                witness,
+                &lost_ids,
+                &mut transition.ancestry,
+            )?
+        {
+            return Ok(State::Conflict(match has_gap {
+                true => ConflictCause::MissingHistory,
+                false => ConflictCause::Overlap(list_missing_fields(own, &transition.winner.body)),
+            }));
         }
         Ok(State::Applied {
             witness,
@@ -622,22 +634,102 @@ impl Examiner<'_> {
             .is_some_and(|id| !self.is_stored(&id))
     }
 
-    /// Returns whether a version above `witness` has undone a part of `own`, and reapplies an edit
-    /// that this peer lacks. That edit can be an ancestor of `own` as well as a successor.
-    fn is_undone_by_unknown_original(
+    /// Returns whether a version above `witness` has undone a part of `own`, and may merge a lost
+    /// ancestor of `own` without naming one of `lost_ids`. This peer can lack that ancestor, and a
+    /// shared reapplication names only the last of its author's edits.
+    fn is_undone_by_unnamed_ancestor(
         &self,
         own: &OwnEdit,
         witness: Rank,
+        lost_ids: &[EditId],
         ancestry: &mut Ancestry<'_>,
-    ) -> bool {
-        let versions = ancestry.list_ancestors(Some(witness));
-        (versions.iter())
-            .filter(|node| node.original.is_some_and(|id| !self.is_stored(&id)))
-            .any(|node| {
-                let parent = node.parent.and_then(|id| ancestry.read_body(&id));
-                (parent.zip(ancestry.read_body(&node.rank.id)))
+    ) -> Result<bool, ExaminationError> {
+        let mut merges = ancestry.list_ancestors(Some(witness));
+        merges.retain(|node| {
+            (node.get_merged_id())
+                .is_some_and(|id| node.author != self.author || !self.is_stored(&id))
+                && !node.is_merge_of(lost_ids)
+                && (node.parent.and_then(|id| ancestry.read_body(&id)))
+                    .zip(ancestry.read_body(&node.rank.id))
                     .is_some_and(|(parent, body)| !own.has_remainder(&parent, &body))
-            })
+        });
+        if merges.is_empty() {
+            return Ok(false);
+        }
+        if let Some(fork_rank) = self.find_fork(own, ancestry)? {
+            let versions = ancestry.list_ancestors(Some(fork_rank));
+            let lost_nodes = ancestry.list_branch_changes((&own.edit).into(), Some(fork_rank));
+            merges.retain(|node| {
+                lost_nodes.iter().any(|lost| {
+                    let ids = [lost.original.unwrap_or(lost.rank.id)];
+                    node.is_merge_of(&ids)
+                        || ancestry.may_merge_edit_of(node, lost.author)
+                            && !versions.iter().any(|version| version.is_merge_of(&ids))
+                })
+            });
+        }
+        // The author of an edit that builds on the change, or outranks its merge, has seen it.
+        let mut successor_ids = own.entry.reapplications.clone();
+        successor_ids.push(own.edit.id());
+        for id in merges.iter().filter_map(Node::get_merged_id) {
+            let merged = (ancestry.read_node(&id)).or(self.fetched.bases.get(&id).map(Node::from));
+            let Some(merged) = merged else {
+                return match self.fetched.is_exhausted {
+                    true => Ok(true),
+                    false => Err(ExaminationError::MissingBase(id)),
+                };
+            };
+            if merged.rank > witness {
+                continue;
+            }
+            let branch = ancestry.list_branch_changes(merged, Some(own.entry.rank));
+            let first = branch.last().unwrap_or(&merged);
+            match first.parent {
+                Some(id) if successor_ids.contains(&id) => {}
+                Some(id)
+                    if first.rank > own.entry.rank
+                        && ancestry.read_node(&id).is_none()
+                        && self.fetched.can_fetch_parent(first) =>
+                {
+                    return Err(ExaminationError::MissingAncestors {
+                        child: Box::new(*first),
+                        min_rank: Box::new(own.entry.rank),
+                    });
+                }
+                _ if branch
+                    .iter()
+                    .any(|node| successor_ids.contains(&node.rank.id)) => {}
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the common ancestor of `own` and the winner, or `None` if no request can show one.
+    fn find_fork(
+        &self,
+        own: &OwnEdit,
+        ancestry: &mut Ancestry<'_>,
+    ) -> Result<Option<Rank>, ExaminationError> {
+        let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
+        if fork_rank.is_none() {
+            self.request_fork(own, ancestry)?;
+        }
+        Ok(fork_rank)
+    }
+
+    /// Fails if a request may still bring the unknown common ancestor of `own` and the winner.
+    fn request_fork(&self, own: &OwnEdit, ancestry: &Ancestry<'_>) -> Result<(), ExaminationError> {
+        // The fork is below the higher of the gaps in the two histories.
+        let gaps = [own.edit.id(), ancestry.get_winner_id()].map(|id| ancestry.find_gap(&id));
+        let child = gaps.into_iter().flatten().max_by_key(|node| node.rank);
+        match child.filter(|child| self.fetched.can_fetch_parent(child)) {
+            Some(child) => Err(ExaminationError::MissingAncestors {
+                child: Box::new(child),
+                min_rank: Box::new(child.rank),
+            }),
+            None => Ok(()),
+        }
     }
 
     fn is_stored(&self, id: &EditId) -> bool {
@@ -681,14 +773,7 @@ impl Examiner<'_> {
             lost_ids,
             |change, current, merged| {
                 if fork_rank.is_none() {
-                    // The fork is below the higher of the gaps in the two histories.
-                    let gaps = [own.edit.id(), winner.id()].map(|id| ancestry.find_gap(&id));
-                    let child = gaps.into_iter().flatten().max_by_key(|node| node.rank);
-                    if let Some(child) = child.filter(|child| self.fetched.can_fetch_parent(child))
-                    {
-                        let (child, min_rank) = (Box::new(child), Box::new(child.rank));
-                        return Err(ExaminationError::MissingAncestors { child, min_rank });
-                    }
+                    self.request_fork(own, ancestry)?;
                 }
                 let fields = self.list_dependent_fields(own, fork_rank, ancestry, current);
                 if !fields.is_empty() {
@@ -711,9 +796,13 @@ impl Examiner<'_> {
                     if !fields.is_empty() {
                         return Ok(Some(ConflictCause::Overlap(fields)));
                     }
+                    let fields = list_duplicating_fields(change, &fork, &lost_ancestors, current);
+                    if !fields.is_empty() {
+                        return Ok(Some(ConflictCause::Overlap(fields)));
+                    }
                 }
                 versions.retain(|node| {
-                    node.original.is_none_or(|id| !known_ids.contains(&id))
+                    !node.is_merge_of(&known_ids)
                         && !own.get_complete_reapplications().contains(&node.rank.id)
                 });
                 match reverts.find_overlaps(ancestry, &versions, current, merged) {
@@ -1036,6 +1125,30 @@ fn list_shared_revert_fields(
             .into_iter()
             .filter(|field| fields.contains(field)),
     )
+}
+
+/// Lists the fields in which `change` restores text that one of `lost_ancestors` removed, and that
+/// `current` still has. The first of them is the parent of the edit.
+fn list_duplicating_fields(
+    change: &RemainingChange,
+    fork: &Body,
+    lost_ancestors: &[VerifiedEdit],
+    current: &Body,
+) -> Vec<Field> {
+    let Some((parent, ancestors)) = lost_ancestors.split_first() else {
+        return Vec::new();
+    };
+    let mut fields = TEXT_FIELDS.to_vec();
+    fields.retain(|field| {
+        let [base, own, current] =
+            [&parent.body, &change.body, current].map(|body| extract_field(body, *field));
+        base != own
+            && (ancestors.iter().map(|edit| &edit.body).chain([fork])).any(|earlier| {
+                let restored = remove_undone_changes(&extract_field(earlier, *field), &base, &own);
+                restored.is_duplicate_restoration(&base, &current)
+            })
+    });
+    fields
 }
 
 /// Returns the oldest reapplication below the winner that has the change of `own`. One that repeats

@@ -116,7 +116,8 @@ impl LosingBranch {
             return Some(base);
         }
         if let Some(kept) = fork.map(|fork| remove_undone_changes(&fork, &base, &own))
-            && has_conflict(&base, &kept, &current)
+            && (has_conflict(&base, &kept, &current)
+                || kept.is_duplicate_restoration(&base, &current))
         {
             base = is_change_included(&base, &kept, &current).then_some(kept)?;
         }

@@ -4,10 +4,11 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
-    Body, EditId, EditKind, Field, RoleTable, Target, Validity, VerifiedEdit, is_change_redundant,
-    merge_bodies, remove_undone_changes,
+    Body, EditId, EditKind, Field, MAX_COMPARED_VERSION_COUNT, RoleTable, Target, Validity,
+    VerifiedEdit, is_change_included, is_change_redundant, merge_bodies, remove_undone_changes,
 };
 
+use super::ancestry::Node;
 use super::examination::ExaminationError;
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::table::State;
@@ -63,6 +64,24 @@ pub(super) struct Rebase<'a> {
     is_postponed: bool,
     /// The records of the merges that needed no reapplication.
     pub merge_writes: Vec<Write>,
+}
+
+/// Returns `own` without the parts of its change that a version of `branch` undid, and that no later
+/// one made again. `branch` lists consecutive successors, the last one first. That one alone does not
+/// suffice: after a change of the adjacent word, it has a replacement at the position of an undone part.
+fn remove_undone_parts(base: &Body, own: Body, branch: &[&Body]) -> Body {
+    let mut body = remove_undone_changes(base, &own, branch[0]);
+    if is_change_included(base, &body, branch[0]) {
+        return body;
+    }
+    for (index, version) in branch.iter().enumerate().skip(1) {
+        let remainder = remove_undone_changes(base, &body, version);
+        let is_made_again = |later: &&Body| is_change_included(&remainder, &body, later);
+        if version.deleted == body.deleted && !branch[..index].iter().any(is_made_again) {
+            body = remainder;
+        }
+    }
+    body
 }
 
 impl<'a> Rebase<'a> {
@@ -125,6 +144,10 @@ impl<'a> Rebase<'a> {
         };
         if own.is_protection_missing(self.winner) {
             return Ok(State::Conflict(ConflictCause::Protection));
+        }
+        let is_missing = |id| !matches!(self.reader.get_edit(id), Ok(Some(_)));
+        if own.is_merge_outdated && own.merge_record.undoing_ids.iter().any(is_missing) {
+            return Ok(State::Conflict(ConflictCause::MissingHistory));
         }
         let (change, undoing_ids) =
             self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
@@ -210,12 +233,15 @@ impl<'a> Rebase<'a> {
         later_edits: &[OwnEdit],
         lost_ids: &[EditId],
     ) -> (RemainingChange, Vec<EditId>) {
-        let (edit, versions) = (&own.edit, self.list_recent_versions());
+        let (edit, recorded_versions) = (&own.edit, self.list_recorded_successors(own));
+        let mut versions =
+            Vec::from_iter(self.list_recent_versions().iter().chain(&recorded_versions));
+        versions.sort_by_key(|version| *version.rank());
         // A guest's own successor counts although it has no endorsement.
         let own_successors = (later_edits.iter())
             .filter(|later| later.edit.parent() == Some(edit.id()))
             .filter(|later| later.check_admission(self.roles).is_none());
-        let candidates = (own_successors.map(|later| &later.edit)).chain(versions);
+        let candidates = (own_successors.map(|later| &later.edit)).chain(versions.iter().copied());
         // The text that each descendant would have without its revoked ancestors, if that differs.
         let mut descendants = BTreeMap::<EditId, Option<(&Body, Body)>>::from_iter(
             (own.get_complete_reapplications().iter().chain([&edit.id()])).map(|id| (*id, None)),
@@ -229,7 +255,8 @@ impl<'a> Rebase<'a> {
             let Some(inherited) = descendants.get(&parent_id) else {
                 continue;
             };
-            if lost_ids.contains(&version.get_change_id())
+            if Node::from(version).is_merge_of(lost_ids)
+                || lost_ids.contains(&version.id())
                 || descendants.contains_key(&version.id())
             {
                 continue;
@@ -238,7 +265,7 @@ impl<'a> Rebase<'a> {
             let body = match (inherited, is_revoked) {
                 (None, false) => version.body.clone(),
                 (None, true) => match (self.reader.get_edit(&parent_id).ok().flatten().as_ref())
-                    .or_else(|| versions.iter().find(|other| other.id() == parent_id))
+                    .or_else(|| (versions.iter().copied()).find(|other| other.id() == parent_id))
                 {
                     Some(parent) => parent.body.clone(),
                     None => continue,
@@ -271,10 +298,14 @@ impl<'a> Rebase<'a> {
                 .filter(|(version, _)| !parent_ids.contains(&version.id())),
         );
         tips.sort_by_key(|(version, _)| std::cmp::Reverse(*version.rank()));
-        let tips = Vec::from_iter((tips.iter().take(MAX_BRANCH_COUNT)).map(|(_, tip)| tip.clone()));
+        tips.truncate(MAX_BRANCH_COUNT);
         let body = tips.iter().fold(edit.body.clone(), |body, tip| {
-            remove_undone_changes(base, &body, tip)
+            let branch = std::iter::successors(Some(*tip), |(child, _)| {
+                (successors.iter()).find(|(version, _)| Some(version.id()) == child.parent())
+            });
+            remove_undone_parts(base, body, &Vec::from_iter(branch.map(|(_, body)| body)))
         });
+        let tips = Vec::from_iter(tips.iter().map(|(_, tip)| tip.clone()));
         let all_successors =
             Vec::from_iter(successors.iter().map(|(version, _)| (*version).clone()));
         successors.retain(|(_, other)| {
@@ -318,15 +349,37 @@ impl<'a> Rebase<'a> {
             .find(|fields| !fields.is_empty())
     }
 
+    /// Lists the successors that limited the last merge of `own`, with their ancestors above it.
+    /// They need not be recent any more.
+    fn list_recorded_successors(&self, own: &OwnEdit) -> Vec<VerifiedEdit> {
+        let mut versions = BTreeMap::new();
+        for id in &own.merge_record.undoing_ids {
+            let mut next_id = Some(*id);
+            for _ in 0..MAX_COMPARED_VERSION_COUNT {
+                let Some(version) = (next_id.filter(|id| !versions.contains_key(id)))
+                    .and_then(|id| self.reader.get_edit(&id).ok()?)
+                    .filter(|version| version.rank() > own.edit.rank())
+                else {
+                    break;
+                };
+                next_id = version.parent();
+                versions.insert(version.id(), version);
+            }
+        }
+        Vec::from_iter((versions.into_values()).filter(|version| self.is_valid_or_revoked(version)))
+    }
+
+    fn is_valid_or_revoked(&self, version: &VerifiedEdit) -> bool {
+        let validity = check_own_headers(self.roles, version);
+        validity.is_valid_if_stored() || validity == Validity::Revoked
+    }
+
     fn list_recent_versions(&self) -> &[VerifiedEdit] {
         self.recent_versions.get_or_init(|| {
             let versions = (self.reader).list_versions(self.winner.key(), RECENT_VERSION_COUNT);
             let mut versions = versions.unwrap_or_default();
             versions.extend_from_slice(self.fetched_versions);
-            versions.retain(|version| {
-                let validity = check_own_headers(self.roles, version);
-                validity.is_valid_if_stored() || validity == Validity::Revoked
-            });
+            versions.retain(|version| self.is_valid_or_revoked(version));
             versions.sort_by_key(|version| *version.rank());
             versions.dedup_by_key(|version| version.id());
             versions

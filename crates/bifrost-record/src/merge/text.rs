@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use unicode_segmentation::UnicodeSegmentation;
+
 use super::moves::{has_half_move, is_unrelated_addition};
 use super::regions::{group_regions, list_regions, list_shared_sentences, replace_regions};
 use super::text_diff::{Hunk, TextDiff, list_words};
@@ -44,6 +46,24 @@ pub(super) fn merge_text(base: &str, own: &str, other: &str) -> TextMerge {
     }
     let text = replace_regions(&own_diff.before, replacements);
     TextMerge { text, has_conflict }
+}
+
+/// Returns whether the merge has a word more often than `own` and `other` each have it.
+pub(super) fn has_repeated_word([base, own, other]: [&str; 3]) -> bool {
+    let merged = merge_text(base, own, other).text;
+    let counts = count_each_word(&[own, other, &merged].map(|text| text.unicode_words().collect()));
+    (counts.values()).any(|[own, other, merged]| merged > own.max(other))
+}
+
+/// Counts each word in each of three texts.
+fn count_each_word<'a>(texts: &[Vec<&'a str>; 3]) -> BTreeMap<&'a str, [usize; 3]> {
+    let mut counts = BTreeMap::<&str, [usize; 3]>::new();
+    for (index, words) in texts.iter().enumerate() {
+        for word in words {
+            counts.entry(word).or_default()[index] += 1;
+        }
+    }
+    counts
 }
 
 /// Returns `own` without those of its changes at which `successor` has the words of `base` again.
@@ -115,8 +135,8 @@ fn is_region_included(
     is_successor: bool,
 ) -> bool {
     let (base, current) = (undo.apply_region(region), later.apply_region(region));
-    let [base_words, own_words, current_words] =
-        [&base, &undo.before[region.clone()], &current].map(list_words);
+    let texts = [&base, &undo.before[region.clone()], &current].map(list_words);
+    let [base_words, own_words, current_words] = &texts;
     let changes = undo.find_hunks(region);
     let is_intact = !changes.iter().any(|change| is_replaced(change, later));
     if base_words == own_words {
@@ -129,15 +149,7 @@ fn is_region_included(
     {
         return true;
     }
-    let mut counts = BTreeMap::<&str, [usize; 3]>::new();
-    for (index, words) in [&base_words, &own_words, &current_words]
-        .into_iter()
-        .enumerate()
-    {
-        for word in words {
-            counts.entry(word).or_default()[index] += 1;
-        }
-    }
+    let counts = count_each_word(&texts);
     let mut remaining_words = current_words.iter();
     base_words != current_words
         && counts.values().all(|[base, own, current]| {

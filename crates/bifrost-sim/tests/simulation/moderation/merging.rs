@@ -10,6 +10,7 @@ mod resolutions;
 mod reverted_branches;
 mod review_delivery;
 mod status;
+mod undone_parts;
 mod waiting;
 
 use std::sync::Arc;

@@ -307,3 +307,65 @@ fn recalled_revoked_edit_has_an_outcome_after_the_undo() {
     undo_rollback(&mut simulation, &id);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
 }
+
+#[test]
+fn thousands_of_dismissals_outlast_a_disk_loss() {
+    const COUNT: u64 = 4500;
+    let mut config = SimulationConfig::with_roles(9, 1, 4, 0).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    simulation.partition(&[vec![0, 1, AUTHOR, 3], vec![4]]);
+    for (index, title) in [(AUTHOR, "Left"), (4, "Right")] {
+        for first_number in (1..=COUNT).step_by(100) {
+            let rows = (first_number..first_number + 100).map(|number| ImportRow {
+                base: None,
+                video: make_video(number),
+                title: title.to_owned(),
+                tags: None,
+                synopsis: None,
+            });
+            simulation.call(index, |peer| {
+                peer.import_rows(rows.collect(), 0, Default::default(), |_, result| {
+                    drop(result.unwrap())
+                })
+            });
+            simulation.run_for(seconds(1));
+        }
+    }
+    simulation.heal();
+    simulation.run_for(seconds(600));
+    let ids = list_own_ids(&simulation, AUTHOR, EditFilter::Conflict);
+    assert_eq!(ids.len() as u64, COUNT);
+    for chunk in ids[1..].chunks(100) {
+        for id in chunk {
+            (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(id))).unwrap();
+        }
+        simulation.run_for(seconds(2));
+    }
+    replace_authors_disk(&mut simulation);
+    let listed_ids = list_own_ids(&simulation, AUTHOR, EditFilter::Conflict);
+    assert_eq!(listed_ids.len(), 1);
+    assert_eq!(listed_ids, ids[..1]);
+}
+
+#[test]
+fn reapplied_edit_that_a_reader_changed_is_no_conflict_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(10);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    for tag in ["first", "second", "third"] {
+        add_tag(&mut simulation, 3, tag);
+    }
+    let edit = set_title(&mut simulation, AUTHOR, "Corrected");
+    extend_branch(&mut simulation, 6, 5);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    simulation.stop(AUTHOR);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    set_title(&mut simulation, 4, "Replaced");
+    extend_branch(&mut simulation, 6, 2);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    replace_authors_disk(&mut simulation);
+    assert_eq!(get_body(&simulation, AUTHOR).title, "Replaced");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}

@@ -148,3 +148,67 @@ fn removal_is_a_conflict_if_an_ancestor_that_its_author_lacks_is_reapplied() {
     assert!(get_body(&simulation, 2).tags.contains(&"draft".to_owned()));
     assert_eq!(get_outcome(&simulation, &removal), Outcome::Conflict);
 }
+
+/// Lets `removal` of peer 3 lose together with the addition of peer 2, whose peer is stopped and lacks it.
+fn create_lost_removal(
+    simulation: &mut Simulation,
+    removal: impl FnOnce(&mut Body),
+) -> VerifiedEdit {
+    add_tag(simulation, 2, "oscar");
+    simulation.stop(2);
+    change_body(simulation, 3, |body| {
+        body.tags.retain(|tag| tag != "oscar");
+        removal(body);
+    })
+}
+
+fn assert_removal_is_accounted_for(simulation: &Simulation, removal: &VerifiedEdit) {
+    let outcome = get_outcome(simulation, removal);
+    assert!(
+        !get_body(simulation, 0).tags.contains(&"oscar".to_owned()) || outcome == Outcome::Conflict,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn removal_outlasts_the_acceptance_of_the_lost_addition() {
+    for added_tag in [None, Some("noir".to_owned())] {
+        let mut simulation = start_partition(32);
+        let removal = create_lost_removal(&mut simulation, |body| body.tags.extend(added_tag));
+        set_title(&mut simulation, 1, "Protected");
+        heal_partition(&mut simulation);
+        accept_queued_edits(&mut simulation);
+        simulation.start(2);
+        simulation.run_for(seconds(60));
+        accept_queued_edits(&mut simulation);
+        assert_removal_is_accounted_for(&simulation, &removal);
+    }
+}
+
+#[test]
+fn removal_outlasts_a_shared_reapplication_of_the_lost_addition() {
+    for is_protected in [false, true] {
+        let mut simulation = start_partition(33);
+        let mut body = get_body(&simulation, 2);
+        body.tags.push("oscar".into());
+        body.title = "Later".into();
+        let removal = create_lost_removal(&mut simulation, |body| body.tags.push("noir".into()));
+        simulation.partition(&[vec![2], vec![0, 3, 4, 5], RIGHT.to_vec()]);
+        simulation.start(2);
+        let request = EditRequest {
+            allow_while_syncing: true,
+            ..EditRequest::new(make_video(0), body.into())
+        };
+        (simulation.call(2, |peer| peer.submit_edit(request))).unwrap();
+        simulation.run_for(seconds(2));
+        simulation.stop(2);
+        extend_branch(&mut simulation, if is_protected { 1 } else { 6 }, 4);
+        heal_partition(&mut simulation);
+        accept_queued_edits(&mut simulation);
+        simulation.start(2);
+        simulation.run_for(seconds(60));
+        accept_queued_edits(&mut simulation);
+        assert_eq!(get_body(&simulation, 0).title, "Later");
+        assert_removal_is_accounted_for(&simulation, &removal);
+    }
+}

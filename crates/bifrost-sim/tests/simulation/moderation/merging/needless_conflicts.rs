@@ -181,3 +181,28 @@ fn conflict_of_an_accepted_edit_ends_with_the_undo_of_its_cause() {
         assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
     }
 }
+
+#[test]
+fn reapplied_edit_that_a_lost_successor_changed_is_no_conflict_after_an_absence() {
+    let mut simulation = start_partition(40);
+    simulation.heal();
+    simulation.stop(2);
+    extend_branch(&mut simulation, 6, 3);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = change_body(&mut simulation, 2, |body| {
+        body.tags.extend(["noir", "draft"].map(str::to_owned))
+    });
+    simulation.stop(2);
+    change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
+    simulation.stop(3);
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    for index in [2, 3] {
+        simulation.start(index);
+        simulation.run_for(seconds(120));
+    }
+    assert_eq!(get_body(&simulation, 0).tags.last().unwrap(), "noir");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}

@@ -147,3 +147,18 @@ fn restoration_of_an_imported_edit_is_reported() {
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
     assert!(has_status_event(&simulation, &edit.id()));
 }
+
+#[test]
+fn rolled_back_import_that_loses_to_a_later_import_is_a_conflict_after_the_undo() {
+    use super::super::outcomes::import_title;
+
+    let mut simulation = start_community(SimulationConfig::with_roles(30, 1, 4, 0));
+    import_title(&mut simulation, "First");
+    let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    simulation.run_for(seconds(600));
+    import_title(&mut simulation, "Second");
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_body(&simulation, 0).title, "Second");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+}

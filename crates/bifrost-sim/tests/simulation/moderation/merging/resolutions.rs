@@ -10,7 +10,7 @@ use super::*;
 const AUTHOR: usize = 2;
 
 /// Resolves the conflict `edit` with the fetched history, as the API does.
-fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolution {
+pub(super) fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolution {
     assert_eq!(get_outcome(simulation, edit), Outcome::Conflict);
     let query = HistoryQuery {
         key: edit.key(),
@@ -32,7 +32,7 @@ fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolut
 }
 
 /// Starts a partition in which both sides have the title `base`.
-fn start_with_title(base: &str) -> Simulation {
+pub(super) fn start_with_title(base: &str) -> Simulation {
     let mut simulation = start_partition(8);
     set_title(&mut simulation, 6, base);
     heal_partition(&mut simulation);

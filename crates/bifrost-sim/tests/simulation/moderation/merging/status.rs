@@ -232,3 +232,27 @@ fn imported_edit_that_lost_during_an_absence_is_listed_while_it_waits() {
         simulation.run_for(Duration::from_millis(50));
     }
 }
+
+#[test]
+fn rejected_edit_that_the_winner_builds_on_is_changed_after_an_undo() {
+    let mut simulation = start_partition(4);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    set_title(&mut simulation, 3, "Successor");
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    let proposal_id = get_report(&simulation, &edit).reapplied_as.unwrap();
+    (simulation.call(0, |peer| peer.decide_review(&proposal_id, false, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.stop(AUTHOR);
+    roll_back_peer(&mut simulation, 1);
+    change_body(&mut simulation, 3, |body| {
+        body.tags.retain(|tag| tag != "noir")
+    });
+    extend_branch(&mut simulation, 3, 3);
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    simulation.run_for(seconds(120));
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(60));
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}

@@ -1,0 +1,141 @@
+//! A merge neither repeats what a successor undid, nor duplicates what a lost ancestor removed.
+
+use super::resolutions::{resolve_conflict, start_with_title};
+use super::*;
+
+const AUTHOR: usize = 2;
+const READER: usize = 3;
+const VANDAL: usize = 4;
+
+#[test]
+fn rollback_of_a_successor_repeats_no_word_that_was_undone_beside_a_later_change() {
+    for undoing_index in [AUTHOR, READER] {
+        let mut simulation = start_with_title("Old red film about trains");
+        change_body(&mut simulation, AUTHOR, |body| {
+            body.title = "Old red mistaken film about trains".into();
+            body.tags.push("noir".into());
+        });
+        set_title(&mut simulation, undoing_index, "Old red film about trains");
+        set_title(&mut simulation, 5, "Old blue film about trains");
+        change_body(&mut simulation, VANDAL, |body| body.tags.truncate(2));
+        simulation.stop(5);
+        extend_branch(&mut simulation, 6, 5);
+        heal_partition(&mut simulation);
+        roll_back_peer(&mut simulation, VANDAL);
+        let body = get_body(&simulation, 0);
+        assert_eq!(body.title, "Old red film about trains");
+        assert!(body.tags.contains(&"noir".to_owned()));
+    }
+}
+
+#[test]
+fn reapplication_omits_a_word_that_was_undone_beside_a_later_change() {
+    let mut simulation = start_with_title("Old red film about trains");
+    set_title(
+        &mut simulation,
+        AUTHOR,
+        "Old red mistaken film about trains",
+    );
+    set_title(&mut simulation, READER, "Old red film about trains");
+    simulation.stop(READER);
+    set_title(&mut simulation, 5, "Old blue film about trains");
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).title, "Old blue film about trains");
+}
+
+#[test]
+fn reapplication_has_a_word_that_was_restored_and_then_corrected() {
+    let mut simulation = start_with_title("Old film about trains");
+    for (index, title) in [
+        (AUTHOR, "Old red film about fast trains"),
+        (VANDAL, "Old film about trains"),
+        (READER, "Old red film about fast trains"),
+        (5, "Old red film about slow trains"),
+    ] {
+        set_title(&mut simulation, index, title);
+    }
+    for index in [VANDAL, READER] {
+        simulation.stop(index);
+    }
+    extend_branch(&mut simulation, 6, 5);
+    heal_partition(&mut simulation);
+    assert_eq!(
+        get_body(&simulation, 0).title,
+        "Old red film about slow trains"
+    );
+}
+
+#[test]
+fn late_rollback_of_a_successor_repeats_no_part_that_another_one_undid() {
+    let mut simulation = start_partition(3);
+    let tags = get_body(&simulation, AUTHOR).tags;
+    change_body(&mut simulation, AUTHOR, |body| {
+        body.title = "Mistaken".into();
+        body.tags.push("noir".into());
+    });
+    set_title(&mut simulation, READER, "Video 0");
+    change_body(&mut simulation, VANDAL, |body| body.tags.clone_from(&tags));
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    extend_branch(&mut simulation, 6, 70);
+    simulation.stop(READER);
+    roll_back_peer(&mut simulation, VANDAL);
+    let body = get_body(&simulation, 0);
+    assert_eq!(body.title, "Video 0");
+    assert!(body.tags.contains(&"noir".to_owned()));
+}
+
+#[test]
+fn restoration_of_a_lost_deletion_duplicates_no_sentence() {
+    let base = "Trains leave early. Snow falls slowly. Nobody waits for long there.";
+    let mut simulation = start_with_title(base);
+    set_title(
+        &mut simulation,
+        AUTHOR,
+        &base.replace("falls", "falls very"),
+    );
+    set_title(
+        &mut simulation,
+        AUTHOR,
+        &base.replace("Snow falls slowly. ", ""),
+    );
+    simulation.stop(AUTHOR);
+    set_title(&mut simulation, READER, base);
+    set_title(
+        &mut simulation,
+        6,
+        &base.replace("Trains leave early. ", ""),
+    );
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    let title = get_body(&simulation, 0).title;
+    assert_eq!(title.matches("Snow").count(), 1, "{title}");
+}
+
+#[test]
+fn resolution_of_a_restoration_duplicates_no_sentence() {
+    let base = "Trains leave early. Snow falls all night long. Music plays softly.";
+    let mut simulation = start_with_title(base);
+    set_title(
+        &mut simulation,
+        AUTHOR,
+        &base.replace(" Music plays softly.", ""),
+    );
+    let edit = set_title(&mut simulation, AUTHOR, base);
+    set_title(
+        &mut simulation,
+        6,
+        "Trains leave early. Music plays softly again.",
+    );
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    let title = resolution.merge.body.title;
+    assert!(
+        title.matches("Music").count() == 1 || !resolution.ambiguous_fields.is_empty(),
+        "{title}"
+    );
+}

@@ -1,0 +1,12 @@
+# An acceptance silently undid a removal that had lost with the accepted edit
+
+**Found by.** A model that tested with a recorded load on real processes.
+
+**Symptom.** One member added a sentence, and another removed it. Both lost to a protected fix. After a moderator accepted the addition, the sentence was shown, and
+the removal read `changed`. A reapplication that also had a later edit of the first member had the same effect.
+
+**Cause.** An author repeats its correction after the late merge of a lost ancestor, but recognized only a reapplication that named that ancestor.
+
+**Fix.** An accepting fix counts like a reapplication. If a merge that can contain the ancestor without naming it undoes a part of the change, the edit is a conflict.
+
+**Test.** `removal_outlasts_the_acceptance_of_the_lost_addition`, `removal_outlasts_a_shared_reapplication_of_the_lost_addition`.

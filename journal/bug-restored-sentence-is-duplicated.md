@@ -1,0 +1,13 @@
+# A merge duplicated a sentence that was deleted and restored
+
+**Found by.** A model that tested resolutions with random edits, as a lead. The tests confirmed it.
+
+**Symptom.** A sentence was deleted and restored on a losing branch. The winner had changed a word of it, and removed the sentence before it. The reapplication or
+the resolution of the restoring edit showed the sentence twice.
+
+**Cause.** Seen from the text without the sentence, the winner had rewritten the previous sentence, so the restoration merged as an addition after it.
+
+**Fix.** If an edit undoes a lost change that the current text lacks, and the merge would have a word more often than either text, it is a conflict. Its resolution
+keeps the winner's sentence, or asks for the field. A first attempt tested for the lost change with `is_change_shared`, which misaligns the texts in the same way.
+
+**Test.** `restoration_of_a_lost_deletion_duplicates_no_sentence`, `resolution_of_a_restoration_duplicates_no_sentence`.
