@@ -7,15 +7,18 @@ use bifrost_trace::{Role, StopMode};
 use futures_util::future::{join, try_join_all};
 
 use crate::stress::history::Fact;
-use crate::stress::{CONVERGENCE_TIMEOUT, Stress};
+use crate::stress::{CONVERGENCE_TIMEOUT, OWNER, Stress};
 
 const EDITED_VIDEO_COUNT: usize = 500;
 /// This peer downloads the whole catalog under the download cap.
 const DOWNLOADER: usize = 5;
+/// A custodian refuses all edits from 9 MB on, which the full catalog takes. This leaves room for the first edits.
+const MAX_UNFILLED_STORE_BYTES: u64 = 8_000_000;
 
 impl Stress {
     pub(super) async fn run_caps(&self) -> Result<()> {
         let rows = self.generate_rows(0..self.scale_count(8000) + EDITED_VIDEO_COUNT);
+        self.require_saved_edits_under_caps(rows.len()).await?;
         self.import_catalog(&rows).await?;
         for peer in self.list_peers() {
             let is_downloader = peer == DOWNLOADER;
@@ -31,17 +34,21 @@ impl Stress {
                     .run_subcommand(peer, "join", &[&ticket])
                     .await?;
             }
-            let settings = "disk_limit = \"10 MB\"\ndownload_limit = \"100 KB\"\n";
-            std::fs::write(
-                self.cluster.get_data_directory(peer).join("config.toml"),
-                settings,
-            )?;
+            self.write_caps(peer)?;
             if is_downloader {
                 self.cluster.start_peer(peer).await?;
             } else {
                 self.start_until_ready(peer, CONVERGENCE_TIMEOUT).await?;
             }
         }
+        let disk = self.get_document(OWNER, "/v1/disk").await?;
+        let get_bytes = |name| {
+            disk[name]
+                .as_u64()
+                .with_context(|| format!("no {name} in {disk}"))
+        };
+        let has_custody_space =
+            get_bytes("total_bytes")? - get_bytes("search_bytes")? < MAX_UNFILLED_STORE_BYTES;
         let capped_since_us = self.get_time_us();
         let duration = self.scale_duration(150);
         let end = Instant::now() + duration;
@@ -64,7 +71,10 @@ impl Stress {
             self.record_marker(peer, self.get_document(peer, "/v1/disk").await?.to_string());
             self.compare_export(peer, "imported_row_lost", &rows[EDITED_VIDEO_COUNT..])
                 .await?;
-            if self.cluster.get_specs()[peer].role == Role::Member && peer != DOWNLOADER {
+            if has_custody_space
+                && self.cluster.get_specs()[peer].role == Role::Member
+                && peer != DOWNLOADER
+            {
                 self.require_first_edit_saved(peer, capped_since_us).await?;
             }
         }
@@ -72,6 +82,38 @@ impl Stress {
         for peer in self.list_peers() {
             std::fs::remove_file(self.cluster.get_data_directory(peer).join("config.toml"))?;
             self.kill_and_start_peer(peer).await?;
+        }
+        Ok(())
+    }
+
+    fn write_caps(&self, peer: usize) -> Result<()> {
+        let path = self.cluster.get_data_directory(peer).join("config.toml");
+        Ok(std::fs::write(
+            path,
+            "disk_limit = \"10 MB\"\ndownload_limit = \"100 KB\"\n",
+        )?)
+    }
+
+    /// Requires that capped peers with empty stores save one edit of each member, of the videos from
+    /// `first_video_index`. Then removes the caps.
+    async fn require_saved_edits_under_caps(&self, first_video_index: usize) -> Result<()> {
+        for peer in self.list_peers() {
+            self.stop_peer(peer, StopMode::Kill).await?;
+            self.write_caps(peer)?;
+            self.start_until_ready(peer, CONVERGENCE_TIMEOUT).await?;
+        }
+        let since_us = self.get_time_us();
+        let rows = self.generate_rows(first_video_index..first_video_index + self.list_peers().end);
+        for (peer, (video, description)) in rows.iter().enumerate() {
+            if self.cluster.get_specs()[peer].role == Role::Member {
+                self.put_description(peer, video, description).await?;
+                self.require_first_edit_saved(peer, since_us).await?;
+            }
+        }
+        for peer in self.list_peers() {
+            self.stop_peer(peer, StopMode::Kill).await?;
+            std::fs::remove_file(self.cluster.get_data_directory(peer).join("config.toml"))?;
+            self.start_until_ready(peer, CONVERGENCE_TIMEOUT).await?;
         }
         Ok(())
     }
