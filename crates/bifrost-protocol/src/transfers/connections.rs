@@ -26,6 +26,13 @@ use crate::{Context, Instant, LinkId};
 /// this many of its bytes are unattributed.
 const MIN_PENDING_BYTES: [u64; 2] = [1_000_000, 10_000_000];
 
+/// This many walks of a connection with `MIN_PENDING_BYTES[1]` need no budget, so that no swarm of
+/// strangers can displace a partner. They cost at most 0.2% of its bytes.
+const EXEMPT_WALK_COUNT: u8 = 2;
+
+/// The part of the budget that is left to first walks.
+const RESERVED_WALK_COUNT: f64 = 50.0;
+
 /// The waits after the first walk, which may have been lost, and after each later one.
 const WALK_INTERVALS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
 
@@ -176,6 +183,8 @@ struct Connection {
     listed_at: Instant,
     /// `None` before the first walk, and after a proof.
     next_walk_at: Option<Instant>,
+    /// The walks since the last proof.
+    walk_count: u8,
     remaining_operation_count: u8,
 }
 
@@ -233,18 +242,24 @@ impl Transfers {
             receipts: Receipts::new(context.rng.random()),
             listed_at: now,
             next_walk_at: None,
+            walk_count: 0,
             remaining_operation_count: 0,
         });
         (connection.endpoints, connection.listed_at) = (endpoints, now);
         connection.remaining_operation_count = MAX_OPERATION_COUNT;
         let identity = connection.binding.get_identity(now, HostIdentity::Partner);
-        let is_retry = connection.next_walk_at.is_some();
+        let is_retry = connection.walk_count > 0;
+        let is_exempt = connection.walk_count < EXEMPT_WALK_COUNT
+            && listed.pending_bytes >= MIN_PENDING_BYTES[1];
         if identity == HostIdentity::Unknown
             && listed.pending_bytes >= MIN_PENDING_BYTES[usize::from(is_retry)]
             && connection.next_walk_at <= Some(now)
             && !context.links.is_empty()
-            && table.walk_budget.try_take(now, 1.0)
+            && (is_exempt
+                || (!is_retry || table.walk_budget.get_tokens(now) > RESERVED_WALK_COUNT)
+                    && table.walk_budget.try_take(now, 1.0))
         {
+            connection.walk_count = connection.walk_count.saturating_add(1);
             connection.next_walk_at = Some(now + WALK_INTERVALS[usize::from(is_retry)]);
             connection.nonce = context.rng.random();
             self.start_rendezvous(context, key, endpoints.build_introduction(), is_retry);
@@ -465,7 +480,11 @@ impl Transfers {
                         // A replay of the previous counter's receipt would confirm its bytes again.
                         connection.nonce = context.rng.random();
                     }
-                    connection.next_walk_at = None;
+                    connection.walk_count = 0;
+                    if connection.next_walk_at.take().is_some() {
+                        // The budget is for strangers, so a walk that found a partner is refunded.
+                        table.walk_budget.take_with_debt(context.now, -1.0);
+                    }
                 }
             }
         }

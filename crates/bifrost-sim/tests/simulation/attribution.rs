@@ -63,6 +63,42 @@ fn partners_behind_nat_identify_each_other_without_a_link() {
 }
 
 #[test]
+fn partners_are_identified_beside_a_swarm_outside_the_community() {
+    // The first swarm stays, and the second has only new addresses at each listing.
+    for (new_host_count, partner_bytes) in [(0, 2_000_000), (60, 10_000_000)] {
+        let mut simulation = start_cluster(1, PEER_COUNT);
+        let get_ip = |index| simulation.get_address(index).ip();
+        let make_connection = |local_ip, remote_ip, pending_bytes| TorrentConnection {
+            infohash: "ab".repeat(20),
+            remote_ip,
+            local_ip,
+            pending_bytes,
+        };
+        let viewer_ip = get_ip(VIEWER);
+        let partners = &list_distant_peers_behind_nat(&simulation)[..10];
+        let partner_ips = Vec::from_iter(partners.iter().map(|&index| get_ip(index)));
+        let mut identities = Vec::new();
+        for round in 0..40 {
+            let hosts = (0..60).map(|host| [198, 18, round.min(new_host_count), host].into());
+            let mut connections =
+                Vec::from_iter(hosts.map(|ip| make_connection(viewer_ip, ip, 90_000_000)));
+            for (&index, &ip) in partners.iter().zip(&partner_ips).filter(|_| round >= 36) {
+                connections.push(make_connection(viewer_ip, ip, partner_bytes));
+                let reverse = make_connection(ip, viewer_ip, partner_bytes);
+                simulation.call(index, |peer| peer.identify_partners(&[reverse], &[]));
+            }
+            identities = simulation.call(VIEWER, |peer| peer.identify_partners(&connections, &[]));
+            simulation.run_for(Duration::from_secs(10));
+        }
+        let expected = (partners.iter()).map(|&index| simulation.get_peer_id(index));
+        assert_eq!(
+            identities[60..],
+            Vec::from_iter(expected.map(HostIdentity::Partner))
+        );
+    }
+}
+
+#[test]
 fn member_that_knows_the_connection_cannot_claim_the_address_of_another_host() {
     let mut simulation = start_cluster(1, PEER_COUNT);
     let (seeder, impostor) = (list_distant_peers_behind_nat(&simulation)[0], 3);
