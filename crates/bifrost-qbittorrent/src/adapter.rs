@@ -157,8 +157,10 @@ impl Adapter {
         let now = Instant::now();
         let is_list_due = now >= self.list_due_at;
         if is_list_due {
-            self.meter
-                .update_torrents(self.client.fetch_torrent_changes()?, now);
+            let changes = self.client.fetch_torrent_changes()?;
+            let changes = (self.meter)
+                .add_wasted_bytes(changes, |hash| self.client.fetch_wasted_bytes(hash).ok());
+            self.meter.update_torrents(changes, now);
             self.list_due_at = now + LIST_INTERVAL;
         }
         for hash in self.meter.list_due_torrents(is_list_due) {

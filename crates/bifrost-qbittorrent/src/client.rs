@@ -77,6 +77,14 @@ pub(crate) struct TorrentChange {
     /// The bytes of the selected files that the client has.
     pub completed: Option<i64>,
     pub state: Option<String>,
+    /// The result of [`Client::fetch_wasted_bytes`], which is no part of the list.
+    #[serde(skip)]
+    pub wasted_bytes: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct TorrentProperties {
+    total_wasted: u64,
 }
 
 #[derive(Deserialize)]
@@ -130,6 +138,13 @@ impl Client {
         let changes: TorrentChanges = self.fetch_json("sync/maindata", &[("rid", &reply_id)])?;
         self.last_reply_id = changes.rid;
         Ok(changes)
+    }
+
+    /// Returns the corrupt, duplicate and unrequested bytes that the torrent `hash` has received.
+    pub fn fetch_wasted_bytes(&mut self, hash: &str) -> Result<u64, ClientError> {
+        let properties: TorrentProperties =
+            self.fetch_json("torrents/properties", &[("hash", hash)])?;
+        Ok(properties.total_wasted)
     }
 
     /// Returns the payload counters of each open connection of the torrent `hash`.

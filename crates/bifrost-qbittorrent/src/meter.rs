@@ -97,6 +97,26 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
+    /// Sets `wasted_bytes` for each torrent whose progress may come from a check or from a download.
+    pub fn add_wasted_bytes(
+        &self,
+        mut changes: TorrentChanges,
+        mut fetch_wasted_bytes: impl FnMut(&str) -> Option<u64>,
+    ) -> TorrentChanges {
+        let new_torrent = Torrent::default();
+        for (hash, change) in &mut changes.torrents {
+            let torrent = self.torrents.get(hash).unwrap_or(&new_torrent);
+            if self.has_polled
+                && torrent.is_downloading != Some(true)
+                && change.completed > Some(torrent.completed_bytes)
+                && change.downloaded_session > Some(torrent.session_bytes.downloaded_bytes)
+            {
+                change.wasted_bytes = fetch_wasted_bytes(hash);
+            }
+        }
+        changes
+    }
+
     pub fn update_torrents(&mut self, changes: TorrentChanges, now: Instant) {
         if let Some(interval_ms) = changes.server_state.refresh_interval {
             self.refresh_interval = Some(Duration::from_millis(interval_ms.into()));
@@ -146,11 +166,17 @@ impl Meter {
             let is_trading = !torrent.connections.is_empty() || torrent.session_bytes != old_bytes;
             if self.has_polled && is_trading {
                 let mut growth = torrent.session_bytes.saturating_sub(old_bytes);
-                let completed_change = match [was_downloading, torrent.is_downloading] {
-                    // So does that of a torrent which is new, or downloads nothing.
-                    [None, Some(_)] | [Some(false), Some(false)] => 0,
-                    _ => torrent.completed_bytes.saturating_sub(old_completed_bytes),
-                };
+                let mut completed_change =
+                    torrent.completed_bytes.saturating_sub(old_completed_bytes);
+                // So may that of a torrent which is new, or was not seen downloading.
+                if let [None, Some(_)] | [Some(false), Some(false)] =
+                    [was_downloading, torrent.is_downloading]
+                {
+                    let wasted_bytes = change.wasted_bytes.unwrap_or(u64::MAX);
+                    let useful_bytes = growth.downloaded_bytes.saturating_sub(wasted_bytes);
+                    completed_change =
+                        completed_change.clamp(0, useful_bytes.try_into().unwrap_or(0));
+                }
                 growth.downloaded_bytes = torrent
                     .kept_bytes
                     .add_progress(growth.downloaded_bytes, completed_change);

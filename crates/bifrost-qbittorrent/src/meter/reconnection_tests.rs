@@ -96,6 +96,29 @@ fn second_connection_of_an_address_counts_nothing_from_before_the_start() {
 }
 
 #[test]
+fn download_right_after_a_check_counts_without_its_wasted_bytes() {
+    for (wasted_megabytes, expected_megabytes) in [(Some(0), 100), (Some(100), 0), (None, 0)] {
+        let mut fixture = Fixture::with_download();
+        fixture.list_torrent(json!({ "state": "checkingResumeData" }));
+        fixture.read_connections(&[(2, 1, 0, 100)]);
+        let bytes = 100 * MEGABYTE;
+        let fields =
+            json!({ "state": "stalledUP", "downloaded_session": bytes, "completed": bytes });
+        let changes = serde_json::from_value(json!({ "torrents": { HASH: fields } })).unwrap();
+        let changes = (fixture.meter)
+            .add_wasted_bytes(changes, |_| wasted_megabytes.map(|count| count * MEGABYTE));
+        fixture.meter.update_torrents(changes, fixture.now);
+        fixture.wait_for_refresh();
+        let expected_bytes = expected_megabytes * MEGABYTE;
+        assert_eq!(fixture.sum_increments(2).downloaded_bytes, expected_bytes);
+        assert_eq!(
+            fixture.meter.get_total_bytes().downloaded_bytes,
+            expected_bytes
+        );
+    }
+}
+
+#[test]
 fn bytes_that_were_discarded_before_their_reading_earn_no_credit() {
     // The sender of the discarded bytes is unseen, or is seen on the same port or on another.
     for seen_port in [None, Some(1), Some(2)] {
