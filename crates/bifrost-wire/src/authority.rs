@@ -103,6 +103,9 @@ pub enum InviteRefusal {
     IssuerRemoved,
     #[error("a moderator has closed the invite")]
     Closed,
+    /// The ticket's holder derives this one, so no message has it.
+    #[error("this key was demoted, which only `bifrost role KEY member` reverses")]
+    FormerMember,
 }
 
 impl Payload for InviteProof {

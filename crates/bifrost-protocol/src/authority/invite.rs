@@ -95,8 +95,17 @@ impl AuthorityComponent {
     }
 
     pub(crate) fn get_invite_refusal(&self, context: &Context) -> Option<InviteRefusal> {
-        self.get_unredeemed_invite(context)
-            .and(self.redemption.refusal)
+        if self.get_unredeemed_invite(context).is_some() {
+            return self.redemption.refusal;
+        }
+        let (roles, key) = (&context.roles, context.peer_id());
+        let invite = context.ticket.invite.as_ref()?;
+        let invite_id = Some(invite.compute_id());
+        (invite.grants_membership
+            && roles.get_role(&key) == Role::Guest
+            && roles.was_ever_member(&key)
+            && (roles.list_all_grants(&key)).all(|(_, grant)| grant.invite != invite_id))
+        .then_some(InviteRefusal::FormerMember)
     }
 
     pub(crate) fn get_unredeemed_invite<'a>(&self, context: &'a Context) -> Option<&'a Invite> {

@@ -44,6 +44,10 @@ impl Key {
                 .create(&data_directory))
             .with_context(|| format!("cannot create {}", data_directory.display()))?;
         }
+        if fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
+            let message = format!("{} is not a regular file", destination.display());
+            return Err(Failure::InvalidInput.with_message(message));
+        }
         match read_identity(destination) {
             Ok(existing) if existing.peer_id() == identity.peer_id() => {
                 fs::set_permissions(destination, Permissions::from_mode(0o600))

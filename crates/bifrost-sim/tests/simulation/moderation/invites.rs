@@ -69,6 +69,21 @@ fn invite_admits_exactly_its_uses_and_never_travels() {
 }
 
 #[test]
+fn demoted_key_learns_why_a_new_ticket_is_refused() {
+    let mut simulation = start_without_newcomers(1, 6, 1, true);
+    let ticket = create_invite(&mut simulation, 0, 2);
+    join_with_ticket(&mut simulation, 7, &ticket);
+    wait_until_role(&mut simulation, seconds(2), 7, Role::Member);
+    set_role(&mut simulation, 0, 7, Role::Guest);
+    assert_eq!(simulation.get_peer(7).get_invite_refusal(), None);
+    let ticket = create_invite(&mut simulation, 0, 2);
+    join_with_ticket(&mut simulation, 7, &ticket);
+    wait_until_refused(&mut simulation, 7, InviteRefusal::FormerMember);
+    set_role(&mut simulation, 0, 7, Role::Member);
+    assert_eq!(simulation.get_peer(7).get_invite_refusal(), None);
+}
+
+#[test]
 fn wiped_member_uses_no_further_use() {
     let mut simulation = start_without_newcomers(2, 6, 2, true);
     let ticket = create_invite(&mut simulation, 0, 2);

@@ -92,6 +92,14 @@ fn invalid_api_address_and_log_level_are_invalid_input() {
 }
 
 #[test]
+fn key_backup_refuses_a_destination_that_is_not_a_regular_file() {
+    let peer = TestPeer::create();
+    peer.run_json(&["init", "--name", "Test"]);
+    peer.assert_command_fails(&["key", "backup", "/dev/null"], 2, "not a regular file");
+    peer.assert_command_fails(&["key", "backup", "/dev/stdout"], 2, "not a regular file");
+}
+
+#[test]
 fn key_backup_makes_an_existing_copy_private() {
     let peer = TestPeer::create();
     peer.run_json(&["init", "--name", "Test"]);
