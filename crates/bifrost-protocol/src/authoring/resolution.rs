@@ -8,10 +8,13 @@ use bifrost_record::{
 };
 
 use super::own_edit::OwnEdit;
-use super::reverts::extract_field;
+use super::reverts::{TEXT_FIELDS, extract_field};
 use super::table::{Entry, State, SuccessorList};
 use super::{OutcomeReader, ResolvedConflict};
 use crate::store::StoreError;
+
+/// A merge that repeats this many consecutive words may have duplicated a sentence.
+const DUPLICATE_WORD_COUNT: usize = 4;
 
 /// The result of [`OutcomeReader::compute_resolution`].
 #[derive(Clone, Debug)]
@@ -169,6 +172,12 @@ impl OutcomeReader {
         }
         for branch in branches {
             branch.keep_successors(current, &mut resolution);
+        }
+        for field in TEXT_FIELDS {
+            let merged = extract_field(&resolution.merge.body, field);
+            if merged.has_repeated_words([&edit.body, current], DUPLICATE_WORD_COUNT) {
+                resolution.add_ambiguous_field(field);
+            }
         }
         resolution.merge.body.summary.clone_from(&edit.body.summary);
         Ok(resolution)

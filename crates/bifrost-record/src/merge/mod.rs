@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
 use moves::is_added_term_removed;
-use text::{has_repeated_word, is_text_included, merge_text, remove_undone_text};
+use text::{has_repeated_words, is_text_included, merge_text, remove_undone_text};
 
 /// Limit on the versions that are searched for the change of one edit.
 pub const MAX_COMPARED_VERSION_COUNT: usize = 256;
@@ -253,10 +253,18 @@ impl Body {
     /// Returns whether this body restores text that `base` had removed and `other` still has, so
     /// that a merge would duplicate it.
     pub fn is_duplicate_restoration(&self, base: &Self, other: &Self) -> bool {
-        let bodies = [base, self, other];
         !is_change_redundant(self, base, other)
-            && (has_repeated_word(bodies.map(|body| &*body.title))
-                || has_repeated_word(bodies.map(|body| &*body.synopsis)))
+            && merge_bodies(base, self, other)
+                .body
+                .has_repeated_words([self, other], 1)
+    }
+
+    /// Returns whether a text of this body repeats a sequence of `length` words more often than each of
+    /// `own` and `other`, from which it was merged.
+    pub fn has_repeated_words(&self, [own, other]: [&Self; 2], length: usize) -> bool {
+        let bodies = [own, other, self];
+        has_repeated_words(bodies.map(|body| &*body.title), length)
+            || has_repeated_words(bodies.map(|body| &*body.synopsis), length)
     }
 
     /// Compares all fields but the summary.

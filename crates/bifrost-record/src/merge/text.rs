@@ -48,19 +48,22 @@ pub(super) fn merge_text(base: &str, own: &str, other: &str) -> TextMerge {
     TextMerge { text, has_conflict }
 }
 
-/// Returns whether the merge has a word more often than `own` and `other` each have it.
-pub(super) fn has_repeated_word([base, own, other]: [&str; 3]) -> bool {
-    let merged = merge_text(base, own, other).text;
-    let counts = count_each_word(&[own, other, &merged].map(|text| text.unicode_words().collect()));
-    (counts.values()).any(|[own, other, merged]| merged > own.max(other))
+/// Returns whether `merged` repeats a sequence of `length` words, more often than `own` and `other` each do.
+pub(super) fn has_repeated_words([own, other, merged]: [&str; 3], length: usize) -> bool {
+    let texts = [own, other, merged].map(|text| Vec::from_iter(text.unicode_words()));
+    (count_word_sequences(&texts, length).values())
+        .any(|[own, other, merged]| merged > own.max(other).max(&1))
 }
 
-/// Counts each word in each of three texts.
-fn count_each_word<'a>(texts: &[Vec<&'a str>; 3]) -> BTreeMap<&'a str, [usize; 3]> {
-    let mut counts = BTreeMap::<&str, [usize; 3]>::new();
+/// Counts each sequence of `length` words in each of three texts.
+fn count_word_sequences<'a>(
+    texts: &'a [Vec<&'a str>; 3],
+    length: usize,
+) -> BTreeMap<&'a [&'a str], [usize; 3]> {
+    let mut counts = BTreeMap::<_, [usize; 3]>::new();
     for (index, words) in texts.iter().enumerate() {
-        for word in words {
-            counts.entry(word).or_default()[index] += 1;
+        for sequence in words.windows(length) {
+            counts.entry(sequence).or_default()[index] += 1;
         }
     }
     counts
@@ -149,7 +152,7 @@ fn is_region_included(
     {
         return true;
     }
-    let counts = count_each_word(&texts);
+    let counts = count_word_sequences(&texts, 1);
     let mut remaining_words = current_words.iter();
     base_words != current_words
         && counts.values().all(|[base, own, current]| {

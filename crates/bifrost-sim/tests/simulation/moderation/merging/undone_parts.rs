@@ -139,3 +139,20 @@ fn resolution_of_a_restoration_duplicates_no_sentence() {
         "{title}"
     );
 }
+
+#[test]
+fn resolution_duplicates_no_sentence_that_the_winner_has_in_another_form() {
+    let mut simulation = start_with_title("Trains leave early. Music plays softly. Old end.");
+    let own = "Trains leave early. Snow falls all night long. Music plays softly. Left end.";
+    let edit = set_title(&mut simulation, AUTHOR, own);
+    let other = "Snow silently falls all night long. Music plays softly. Right end.";
+    set_title(&mut simulation, 6, other);
+    extend_branch(&mut simulation, 6, 1);
+    heal_partition(&mut simulation);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    let title = resolution.merge.body.title;
+    assert!(
+        title.matches("Snow").count() == 1 || !resolution.ambiguous_fields.is_empty(),
+        "{title}"
+    );
+}
