@@ -62,12 +62,43 @@ enum Priority {
     Bulk = 1,
 }
 
+/// The batches that one scan of the disk loads. Each class has its own [`MAX_BACKLOG_BATCHES`], so that
+/// batches for which no custodian has space do not keep the others from being loaded.
+#[derive(Clone, Copy)]
+enum BacklogClass {
+    Interactive,
+    Bulk,
+    /// A guest's endorsed edits, which are also `Interactive`. Custodians have a larger total for them.
+    Endorsed,
+}
+
+impl BacklogClass {
+    fn from_priority(priority: Priority) -> Self {
+        match priority {
+            Priority::Interactive => Self::Interactive,
+            Priority::Bulk => Self::Bulk,
+        }
+    }
+
+    fn get_priority(self) -> Priority {
+        match self {
+            Self::Interactive | Self::Endorsed => Priority::Interactive,
+            Self::Bulk => Priority::Bulk,
+        }
+    }
+
+    fn contains_batch(self, batch: &Batch) -> bool {
+        batch.priority == self.get_priority()
+            && (batch.is_endorsed || !matches!(self, Self::Endorsed))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
     batches: BTreeMap<BatchNumber, Batch>,
     next_number: BatchNumber,
-    /// The lowest number that may be on disk without being in `batches`, by [`Priority`].
-    backlog_start: [Option<BatchNumber>; 2],
+    /// The lowest number that may be on disk without being in `batches`, by [`BacklogClass`].
+    backlog_start: [Option<BatchNumber>; 3],
     /// A moving average of the time that acknowledgements take beyond the round trip.
     processing_time: Duration,
     throttle: Throttle,
@@ -168,7 +199,7 @@ impl Custody {
     pub(crate) fn has_queued_edits(&self) -> bool {
         let outbox = &self.outbox;
         !outbox.batches.is_empty()
-            || outbox.backlog_start != [None; 2]
+            || outbox.backlog_start != [None; 3]
             || self.recovery.is_running()
     }
 
@@ -176,7 +207,8 @@ impl Custody {
         let next_number = read_next_number(&*context.reader)?;
         self.outbox.next_number = next_number.unwrap_or(0);
         self.start_outbox_recovery(context, next_number.is_some());
-        self.outbox.backlog_start = [Some(0); 2];
+        let is_guest = !context.roles.is_member(&context.peer_id());
+        self.outbox.backlog_start = [Some(0), Some(0), is_guest.then_some(0)];
         self.load_backlog(context);
         Ok(())
     }
@@ -216,7 +248,8 @@ impl Custody {
             Priority::Bulk => MAX_BACKLOG_BATCHES,
         };
         if outbox.batches.len() >= max_batch_count {
-            outbox.backlog_start[batch.priority as usize].get_or_insert(number);
+            let class = BacklogClass::from_priority(batch.priority);
+            outbox.backlog_start[class as usize].get_or_insert(number);
             return;
         }
         self.activate_batch(context, number, batch);
@@ -229,12 +262,18 @@ impl Custody {
 
     /// Exempts the own edit `id` from the throttle: custodians take an endorsed edit in an attack too.
     pub(super) fn record_own_endorsement(&mut self, context: &mut Context, id: &EditId) {
-        if let Ok(Some((number, _))) = read_custodians(&*context.reader, id)
-            && let Some(batch) = self.outbox.batches.get_mut(&number)
-        {
+        let Ok(Some((number, custodians))) = read_custodians(&*context.reader, id) else {
+            return;
+        };
+        if let Some(batch) = self.outbox.batches.get_mut(&number) {
             batch.is_endorsed = true;
-            self.schedule_dispatch(context);
+        } else if custodians.len() < REQUIRED_ACKNOWLEDGEMENTS {
+            let start = &mut self.outbox.backlog_start[BacklogClass::Endorsed as usize];
+            *start = Some(start.unwrap_or(number).min(number));
+        } else {
+            return;
         }
+        self.schedule_dispatch(context);
     }
 
     pub(super) fn schedule_dispatch(&mut self, context: &mut Context) {
@@ -454,21 +493,24 @@ impl Custody {
         });
     }
 
-    /// Loads batches from disk while there is room. An import that no custodian has space for must
-    /// not keep single edits from being loaded.
+    /// Loads batches from disk while there is room.
     fn load_backlog(&mut self, context: &mut Context) {
-        for priority in [Priority::Interactive, Priority::Bulk] {
-            self.load_batches(context, priority);
+        for class in [
+            BacklogClass::Interactive,
+            BacklogClass::Bulk,
+            BacklogClass::Endorsed,
+        ] {
+            self.load_batches(context, class);
         }
     }
 
-    fn load_batches(&mut self, context: &mut Context, priority: Priority) {
-        while let Some(first_number) = self.outbox.backlog_start[priority as usize]
+    fn load_batches(&mut self, context: &mut Context, class: BacklogClass) {
+        while let Some(first_number) = self.outbox.backlog_start[class as usize]
             && (self
                 .outbox
                 .batches
                 .values()
-                .filter(|batch| batch.priority == priority))
+                .filter(|batch| class.contains_batch(batch)))
             .count()
                 < MAX_BACKLOG_BATCHES
         {
@@ -479,12 +521,12 @@ impl Custody {
             let entry = entries.first().and_then(|(key, value)| {
                 Some((BatchNumber::from_be_bytes(*key.first_chunk()?), value))
             });
-            self.outbox.backlog_start[priority as usize] = entry.map(|(number, _)| number + 1);
+            self.outbox.backlog_start[class as usize] = entry.map(|(number, _)| number + 1);
             if let Some((number, value)) = entry
                 && !self.outbox.batches.contains_key(&number)
                 && let Ok(ids) = decode::<Vec<EditId>>(value)
                 && let mut batch = Batch::new(ids)
-                && batch.priority == priority
+                && batch.priority == class.get_priority()
             {
                 (_, batch.custodians) = (batch.ids.iter())
                     .filter_map(|id| read_custodians(&*context.reader, id).ok()?)
@@ -495,7 +537,9 @@ impl Custody {
                     .first()
                     .and_then(|id| context.reader.get_edit(id).ok()?);
                 batch.is_endorsed = first_edit.is_some_and(|edit| edit.endorsement.is_some());
-                self.activate_batch(context, number, batch);
+                if class.contains_batch(&batch) {
+                    self.activate_batch(context, number, batch);
+                }
             }
         }
     }

@@ -85,6 +85,50 @@ fn endorsed_edits_do_not_use_up_the_total_for_unendorsed_ones() {
 }
 
 #[test]
+fn endorsed_edit_is_saved_after_a_restart_behind_edits_that_no_custodian_has_room_for() {
+    for is_accepted_before_restart in [true, false] {
+        let mut config = SimulationConfig::with_roles(1, 1, 3, 1);
+        config.policy.guest_allowance = Rate {
+            per_minute: 0,
+            burst: 0,
+        };
+        let mut simulation = start_simulation(config);
+        let edits = submit_large_edits(&mut simulation, SPAMMER, 0..130);
+        simulation.run_for(5 * LONG_TIMEOUT);
+        let queued = Vec::from_iter(
+            edits
+                .iter()
+                .filter(|edit| !is_saved(&simulation, SPAMMER, edit)),
+        );
+        assert!(queued.len() > 65, "{}", queued.len());
+        let edit = queued[queued.len() - 1];
+        let accept_edit = |simulation: &mut Simulation| {
+            let endorsed = simulation.get_identity(0).endorse_edit(
+                &simulation.get_community(),
+                edit,
+                bifrost_record::EndorsementKind::Review,
+                simulation.get_signing_context(0, edit.header.payload.timestamp_ms),
+            );
+            crate::sync::write_winners(simulation, 0, &[endorsed.unwrap()]);
+            simulation.wait_until_shown(5 * LONG_TIMEOUT, edit);
+        };
+        if is_accepted_before_restart {
+            simulation.set_filter(|_, message| !matches!(message, Message::Custody(_)));
+            accept_edit(&mut simulation);
+            assert!(!is_saved(&simulation, SPAMMER, edit));
+        }
+        simulation.stop(SPAMMER);
+        simulation.clear_filter();
+        simulation.start(SPAMMER);
+        simulation.wait_until_ready();
+        if !is_accepted_before_restart {
+            accept_edit(&mut simulation);
+        }
+        wait_until_saved(&mut simulation, LONG_TIMEOUT, SPAMMER, edit);
+    }
+}
+
+#[test]
 fn restart_does_not_refill_the_burst_of_a_member() {
     let mut config = SimulationConfig::with_members(3, 4);
     config.policy.member_rate = Rate {
