@@ -46,8 +46,7 @@ function openOverrideDialog() {
 
 /** @param {Status} status */
 function renderInviteNotice({ has_unredeemed_invite, invite_refusal }) {
-  if (invite_refusal)
-    return renderNotice("danger", `You are a guest, because ${invite_refusal}. Ask a moderator.`);
+  if (invite_refusal) return renderNotice("danger", `You are a guest, because ${invite_refusal}. Ask a moderator.`);
   return has_unredeemed_invite && renderNotice("accent", "You are a guest until the inviter's peer is online.");
 }
 
