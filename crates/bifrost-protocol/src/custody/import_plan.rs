@@ -125,6 +125,13 @@ pub(super) fn plan_row(
             return Err(ImportOutcome::Skipped);
         }
         body.summary = UPDATED_SUMMARY.to_owned();
+    } else if !options.should_overwrite
+        && let (Some(current), Some(base)) = (current, row.base)
+        && let Some(exported) = reader.get_edit(&base).map_err(create_failure)?
+        && exported.video() == row.video
+        && !keeps_corrections(&body, &exported.body, current)
+    {
+        return Err(ImportOutcome::Skipped);
     }
     match (options.is_dry_run, &winner) {
         (false, _) => Ok((winner, body)),
@@ -150,12 +157,6 @@ fn is_winner_seen(
     let is_base = |edit: &VerifiedEdit, id: &EditId| {
         base == *id || base == compute_restoration_id(edit.signed_generation(), id)
     };
-    let keeps_corrections = |exported: VerifiedEdit| {
-        let (exported, current) = (&exported.body, &winner.body);
-        (body.title != exported.title || body.title == current.title)
-            && (body.tags != exported.tags || body.tags == current.tags)
-            && (body.synopsis != exported.synopsis || body.synopsis == current.synopsis)
-    };
     [winner.id(), winner.version_id()].contains(&base)
         || std::iter::successors(Some(winner.clone()), |edit| {
             reader.get_edit(&edit.parent()?).ok()?
@@ -164,7 +165,14 @@ fn is_winner_seen(
         .take_while(is_own_update)
         .find_map(|edit| edit.parent().filter(|id| is_base(&edit, id)))
         .and_then(|id| reader.get_edit(&id).ok()?)
-        .is_some_and(keeps_corrections)
+        .is_some_and(|exported| keeps_corrections(body, &exported.body, &winner.body))
+}
+
+/// Returns whether `body` returns no field of `current` to its `exported` text.
+fn keeps_corrections(body: &Body, exported: &Body, current: &Body) -> bool {
+    (body.title != exported.title || body.title == current.title)
+        && (body.tags != exported.tags || body.tags == current.tags)
+        && (body.synopsis != exported.synopsis || body.synopsis == current.synopsis)
 }
 
 /// Returns whether an import created the description, and only imports of `importer` changed it.

@@ -175,12 +175,24 @@ fn older_export_does_not_revert_a_later_imported_correction() {
     let peer = TestPeer::start_founder();
     let body = json!({ "title": "Nigth", "synopsis": "Old", "protect": false });
     peer.send_json("PUT", VIDEO_PATH, body);
+    assert_older_export_is_skipped(&peer);
+}
+
+#[test]
+fn older_export_does_not_revert_the_correction_of_an_imported_description() {
+    let peer = TestPeer::start_founder();
+    let text = format!("video_id,title,synopsis\n{VIDEO_ID},Nigth,Old");
+    assert_eq!(import_csv(&peer, &text, &[]), [1, 0, 0]);
+    assert_older_export_is_skipped(&peer);
+}
+
+fn assert_older_export_is_skipped(peer: &TestPeer) {
     let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
     let corrected_export = export.replace("Nigth", "Night");
-    assert_eq!(import_csv(&peer, &corrected_export, &[]), [0, 1, 0]);
+    assert_eq!(import_csv(peer, &corrected_export, &[]), [0, 1, 0]);
     for text in [export.replace("Old", "New"), export] {
-        assert_eq!(import_csv(&peer, &text, &[]), [0, 0, 1]);
+        assert_eq!(import_csv(peer, &text, &[]), [0, 0, 1]);
     }
     let text = corrected_export.replace("Old", "New");
-    assert_eq!(import_csv(&peer, &text, &[]), [0, 1, 0]);
+    assert_eq!(import_csv(peer, &text, &[]), [0, 1, 0]);
 }
