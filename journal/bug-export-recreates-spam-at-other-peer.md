@@ -13,7 +13,7 @@ holder. Now such a neighbor answers if its catch-up cannot add absences, and is 
 
 No neighbor can help if all holders are offline. So an export writes `origin_hash`, a hash of the community and the video, into each row. After any
 revocation, a row with a matching hash is skipped if its description is gone. Cost: so is a row whose description was lost in another way, until its
-`edit_id` is cleared. An import of other rows with an `edit_id` gets 503 while a neighbor that missed a revocation catches up.
+`edit_id` is cleared, which the command's report says. An import of other rows with an `edit_id` gets 503 while a neighbor that missed a revocation catches up.
 
 **What remains.** A row without `origin_hash` equals one from another community. If no neighbor has held the description, nothing that the peer can reach
 tells the two apart.

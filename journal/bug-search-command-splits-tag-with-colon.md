@@ -6,6 +6,7 @@
 
 **Cause.** The command restored the quotation marks that the shell had removed only if the tag had no colon, which it took for a second operator.
 
-**Fix.** Only a second `tag:` counts as one.
+**Fix.** Such an argument is one tag if a description has that tag. The first fix always took it for one, and a tester found that
+`"tag:action Mission: Impossible"` then matched nothing.
 
 **Test.** `quoted_parts_match_despite_their_punctuation`.

@@ -291,17 +291,16 @@ impl Header {
     /// Fails if an unquoted delimiter may have split a cell. `ID,Paris,Texas,drama,` under four
     /// names can also be a row that ends in a delimiter, and no other row shows which it is.
     fn check_width(&self, cells: &[&str], quoted_indexes: &[usize]) -> Result<(), String> {
-        let is_unquoted_text = |index: usize| {
-            !cells[index].trim().is_empty()
-                && quoted_indexes.binary_search(&index).is_err()
-                && self.indexes.video_ids.binary_search(&index).is_err()
+        let is_unquoted_text = |(index, cell): (usize, &&str)| {
+            let text = cell.trim();
+            let is_infohash =
+                text.chars().all(char::is_alphanumeric) && parse_video_id(text).is_ok();
+            !text.is_empty() && !is_infohash && quoted_indexes.binary_search(&index).is_err()
         };
         let named_count = self.count_named_columns();
         let remedy = if (cells.iter().skip(named_count)).any(|cell| !cell.trim().is_empty()) {
             String::new()
-        } else if cells.len() > self.names.len()
-            && (1..cells.len()).any(|index| is_unquoted_text(index - 1) && is_unquoted_text(index))
-        {
+        } else if cells.len() > self.names.len() && cells.iter().enumerate().any(is_unquoted_text) {
             let delimiter = char::from(self.delimiter);
             format!("; if the rows just end in {delimiter:?}, end the header in the same way")
         } else {

@@ -285,7 +285,8 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
             vec!["Tide,sea,Night,", " Tide, sea, Night, ", "Tide,sea,"],
             vec![false, false, true],
         ),
-        (vec!["Tide,,,", "Tide,\"a, b\",Night,"], vec![true; 2]),
+        (vec!["Tide,sea,", "Hello,,\"a, b\","], vec![true, false]),
+        (vec!["\"Tide\",\"a, b\",\"Night\","], vec![true]),
     ] {
         let lines = String::from_iter(rows.iter().map(|row| format!("{ID},{row}\n")));
         let text = format!("video_id,title,tags,synopsis\n{lines}");
@@ -295,6 +296,18 @@ fn unquoted_comma_before_an_empty_last_cell_fails_the_row() {
             expected,
             "{rows:?}"
         );
+    }
+}
+
+#[test]
+fn split_cell_beside_a_magnet_link_fails_the_row() {
+    let magnet = format!("magnet:?xt=urn:btih:{ID}");
+    for text in [
+        format!("infohash,title,magnet,synopsis\n{ID},Paris, Texas,{magnet},\n"),
+        format!("magnet,title,tags\n{magnet}&dn=Paris,Texas,\"Paris, Texas\",\n"),
+    ] {
+        let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
+        assert!(rows[0].1.is_err(), "{text}");
     }
 }
 
@@ -379,7 +392,7 @@ fn line_numbers_are_equal_for_all_line_breaks() {
 #[test]
 fn bad_or_short_row_fails_no_later_row() {
     for first_row in ["# Dramas", "n/a,Name,plot,Text", &format!("{ID},Short")] {
-        let text = format!("video_id,title,tags,synopsis\n{first_row}\n{ID},Tide,\"sea\",Night,\n");
+        let text = format!("video_id,title,tags,synopsis\n{first_row}\n{ID},\"Tide\",\"sea\",,\n");
         let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
         assert!(rows[1].1.is_ok(), "{first_row}");
     }

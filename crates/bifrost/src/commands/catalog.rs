@@ -186,7 +186,7 @@ fn format_report(report: &Value) -> String {
         ),
         (
             "skipped_lines",
-            "Lines skipped because someone has edited the description (--overwrite replaces it)",
+            "Lines skipped because someone has edited the description (--overwrite replaces it) or it is gone (clear edit_id to create it again)",
             MAX_LISTED_LINE_COUNT,
         ),
     ];

@@ -53,39 +53,52 @@ impl Search {
             cursor,
             is_local,
         } = self;
-        let mut text = Vec::from_iter(words.into_iter().map(quote_tag_argument)).join(" ");
+        let client = context.connect()?;
+        let has_match = |part: &str| {
+            let path = format!(
+                "/v1/search?q={}&limit=1&local={is_local}",
+                encode_query(part)
+            );
+            Ok(get_when_indexed(&client, &path, context.is_json)?["results"][0].is_object())
+        };
+        let parts = (words.into_iter()).map(|word| quote_tag_argument(word, has_match));
+        let mut text = parts.collect::<anyhow::Result<Vec<_>>>()?.join(" ");
         if text.to_ascii_lowercase().ends_with(".torrent") && Path::new(&text).is_file() {
             // A name of this form needs no index.
             text = format!("urn:btih:{}", identify_torrent_file(context, &text)?);
         }
-        let query = String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
+        let query = encode_query(&text);
         let start = match cursor {
             Some(cursor) => format!("cursor={cursor}"),
             None => format!("offset={}", offset.unwrap_or(0)),
         };
         let path = format!("/v1/search?q={query}&limit={limit}&{start}&local={is_local}");
         context.print(
-            &get_when_indexed(&context.connect()?, &path, context.is_json)?,
+            &get_when_indexed(&client, &path, context.is_json)?,
             format_results,
         )
     }
 }
 
 /// Restores the quotation marks that the shell removed from `tag:"film noir"`.
-fn quote_tag_argument(argument: String) -> String {
-    let lowercase_argument = argument.to_ascii_lowercase();
-    match argument.split_once(':') {
-        // An argument with a quotation mark or a second operator is a whole query.
-        Some((operator, tag))
-            if operator.eq_ignore_ascii_case("tag")
-                && tag.contains(' ')
-                && !tag.contains('"')
-                && !lowercase_argument.contains(" tag:") =>
-        {
-            format!("tag:\"{tag}\"")
-        }
-        _ => argument,
+/// An argument with a second colon can also be a whole query, so it needs a tag that `has_match`.
+fn quote_tag_argument(
+    argument: String,
+    has_match: impl Fn(&str) -> anyhow::Result<bool>,
+) -> anyhow::Result<String> {
+    if let Some(tag) = argument.strip_prefix("tag:")
+        && tag.contains(' ')
+        && !tag.contains('"')
+        && let part = format!("tag:\"{tag}\"")
+        && (!tag.contains(':') || has_match(&part)?)
+    {
+        return Ok(part);
     }
+    Ok(argument)
+}
+
+fn encode_query(text: &str) -> String {
+    String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()))
 }
 
 /// Repeats `GET path` while the peer updates its search index, and shows the progress.

@@ -265,7 +265,7 @@ fn infohash_is_found_although_the_index_does_not_fit() {
 #[test]
 fn quoted_parts_match_despite_their_punctuation() {
     let peer = TestPeer::start_founder();
-    let tag = "Star Trek: Voyager";
+    let tag = "Star Trek: Voyager, action";
     peer.run_edit(&[
         "edit",
         VIDEO_ID,
@@ -276,7 +276,7 @@ fn quoted_parts_match_despite_their_punctuation() {
     ]);
     let queries = [
         "tag:Star Trek: Voyager",
-        "TAG:Star Trek: Voyager",
+        "tag:action Spiderman: Returns",
         "\"spider-man returns\"",
         "\"spider-man\"",
         "\"returns spider-man\"",
