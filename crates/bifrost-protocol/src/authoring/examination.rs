@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bifrost_record::{
     Authority, Body, EditId, Field, MAX_COMPARED_VERSION_COUNT, PeerId, Rank, RoleTable, Validity,
-    VerifiedEdit, VideoKey, is_change_included, is_change_inherited, is_change_redundant,
-    is_change_shared, merge_bodies, remove_undone_changes,
+    VerifiedEdit, VideoKey, is_addition_removed, is_change_included, is_change_inherited,
+    is_change_redundant, is_change_shared, merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
@@ -781,6 +781,10 @@ impl Examiner<'_> {
                 }
                 let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
                 let mut versions = ancestry.list_ancestors(fork_rank);
+                let fields = list_overridden_fields(own, change, &versions, [current, merged]);
+                if !fields.is_empty() {
+                    return Ok(Some(ConflictCause::Overlap(fields)));
+                }
                 if let Some(fork) = fork_rank.and_then(|rank| ancestry.read_body(&rank.id)) {
                     let lost_ancestors =
                         Vec::from_iter(self.iter_ancestors(own).take(known_ids.len()));
@@ -1125,6 +1129,32 @@ fn list_shared_revert_fields(
             .into_iter()
             .filter(|field| fields.contains(field)),
     )
+}
+
+/// Lists the fields in which `merged` lacks words of `current` that a successor of `own` added. If one
+/// of `versions` has merged that successor before `own`, its author does not add them again.
+fn list_overridden_fields(
+    own: &OwnEdit,
+    change: &RemainingChange,
+    versions: &[Node],
+    [current, merged]: [&Body; 2],
+) -> Vec<Field> {
+    let merged_successors = Vec::from_iter(
+        change
+            .successors
+            .iter()
+            .filter(|successor| (versions.iter()).any(|node| node.is_merge_of(&[successor.id()]))),
+    );
+    let mut fields = TEXT_FIELDS.to_vec();
+    fields.retain(|field| {
+        merged_successors.iter().any(|successor| {
+            let [own, successor, current, merged] =
+                [&own.edit.body, &successor.body, current, merged]
+                    .map(|body| extract_field(body, *field));
+            is_addition_removed(&own, &successor, &current, &merged)
+        })
+    });
+    fields
 }
 
 /// Lists the fields in which `change` restores text that one of `lost_ancestors` removed, and that

@@ -156,3 +156,25 @@ fn resolution_duplicates_no_sentence_that_the_winner_has_in_another_form() {
         "{title}"
     );
 }
+
+#[test]
+fn addition_that_its_author_removed_and_made_again_outlasts_the_merge_of_its_ancestors() {
+    let start = "O1 o2 o3 o4 o5. O6 o7 o8. O9 o10 o11 o12 o13.";
+    let mut simulation = start_with_title(&format!("{start} O14 o15 o16 o17 o18."));
+    for sentence in ["A1 a2 a3 a4 a5.", "A1 a2 a6 a3 a4 a5."] {
+        set_title(&mut simulation, AUTHOR, &format!("{start} {sentence}"));
+    }
+    simulation.stop(AUTHOR);
+    set_title(&mut simulation, READER, start);
+    let edit = set_title(&mut simulation, READER, &format!("{start} A1 a2 a3 a4 a5."));
+    set_title(&mut simulation, 6, start);
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    let title = get_body(&simulation, 0).title;
+    assert!(
+        title.contains("A1") || get_outcome(&simulation, &edit) == Outcome::Conflict,
+        "{title}"
+    );
+}
