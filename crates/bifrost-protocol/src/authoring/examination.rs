@@ -1,7 +1,7 @@
 //! Decides, in a job, what became of the own edits of one video.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -166,8 +166,6 @@ impl Examiner<'_> {
                 }
             };
             examination.merge_writes.extend(merge_writes);
-            let fetched_parent = own.edit.parent().and_then(|id| self.fetched.bases.get(&id));
-            (examination.merge_writes).extend(fetched_parent.map(make_fetched_parent_write));
             if needs_write {
                 let stored_state = own.stored_entry.as_ref().map(|entry| entry.state.clone());
                 examination.updates.push((entry, stored_state));
@@ -180,6 +178,7 @@ impl Examiner<'_> {
                 examination.visibility_changes.push(entry.rank.id);
             }
         }
+        (examination.merge_writes).extend(self.list_fetched_parent_writes(&edits)?);
         let Some(transition) = transition else {
             return Ok(examination);
         };
@@ -197,6 +196,23 @@ impl Examiner<'_> {
         }
         examination.plan = transition.rebase.into_plan();
         Ok(examination)
+    }
+
+    /// Lists the writes that store the fetched parents of own edits. After a later fetch has
+    /// shown the descent of the winner, `edits` can lack the one that needed its parent.
+    fn list_fetched_parent_writes(&self, edits: &[OwnEdit]) -> Result<Vec<Write>, StoreError> {
+        if self.fetched.bases.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut parent_ids = BTreeSet::from_iter(edits.iter().filter_map(|own| own.edit.parent()));
+        for entry in Entry::list_all(self.reader, self.key)? {
+            let edit = self.reader.get_edit(&entry.rank.id).ok().flatten();
+            parent_ids.extend(edit.and_then(|edit| edit.parent()));
+        }
+        let parents = parent_ids
+            .iter()
+            .filter_map(|id| self.fetched.bases.get(id));
+        Ok(parents.map(make_fetched_parent_write).collect())
     }
 
     /// Returns the state of the rejected `own`, which is applied if the winner descends from a valid attempt.

@@ -260,3 +260,8 @@ fn checker_reports_an_endorsement_only_if_it_follows_a_revoked_one_on_its_signer
 fn recovering_peer_has_the_generation_of_a_description_just_removed_in_seed_3237() {
     run_seed(3237, &[]).unwrap();
 }
+
+#[test]
+fn edit_keeps_its_fetched_parent_in_seed_6100203() {
+    run_seed(6100203, &[]).unwrap();
+}
