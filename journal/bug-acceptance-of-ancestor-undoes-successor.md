@@ -12,4 +12,7 @@ cannot see that words were added and removed.
 if the edit is revoked and no peer supplies them. The review page then offers *Resolve*. Such an edit can still be listed, since only the fetch shows it to be an ancestor.
 Cost: one history request for an acceptance across a gap, and `--overwrite` if that history is lost.
 
-**Test.** `acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed`.
+A model that tested this showed that it missed an edit that was reapplied together with its author's next one. The search now also follows originals.
+
+**Test.** `acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed`,
+`acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_removed`.

@@ -6,7 +6,10 @@
 
 **Cause.** The issuer counts revoked grants as uses, but they are not replicated, and the backup was older.
 
-**Fix.** A peer that receives the owner's rollback of itself while it recovers from a restore closes all invites of the backup. The rollback's list has only hashes, so it
-cannot tell which invites were used. The log shows the reason, and a moderator can reopen them. A restore that the peer does not detect at its start closes none.
+**Fix.** A peer that receives the owner's rollback of itself while it recovers from a restore marks all invites of the backup, and refuses them while that rollback is in
+force. The rollback's list has only hashes, so it cannot tell which invites were used. A restore that the peer does not detect at its start marks none.
+
+My first version signed a `close` for each. A model that tested it showed that this also closed them after an undo, had no effect while the issuer was blocked or removed,
+and ended with a second rollback.
 
 **Test.** `restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant`.

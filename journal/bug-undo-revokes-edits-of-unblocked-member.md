@@ -18,6 +18,11 @@ affects the validity of nothing. It is signed after those unblocks, so a record 
 I rejected three designs. Letting the undo drop the block's number reinstates future-dated spam, and so does exempting the dates between the rollback and
 the undo. Replicating suspended records lets a rolled-back moderator fill every disk.
 
-An edit still goes to review if its signer has received neither the unblock nor a summary, as it does without any rollback.
+A model that tested this showed that a slow signer or a fast moderator still lost the edit, whose date was before the end of the suspended interval. Signers now skip
+to that end, which the summary also has.
 
-**Test.** The six tests `undo_of_a_moderators_rollback_*` of `unblocks.rs`.
+**What remains.** They skip at most an hour. Without a limit, a moderator could date all later records of any key decades ahead, and its rollback would not end that.
+So with clocks that differ by more, the edit still goes to review. So does one whose signer has received neither the unblock nor a summary, as without any rollback.
+
+**Test.** The tests `undo_of_a_moderators_rollback_*` of `unblocks.rs`.
+`undo_of_a_moderators_rollback_keeps_an_edit_after_an_unblock_that_is_dated_a_day_ahead` is expected to fail.

@@ -278,7 +278,7 @@ impl AuthorityComponent {
         self.publish_automatic_revocation(context, scope, extension.get_command(), "");
     }
 
-    pub(super) fn publish_automatic_revocation(
+    fn publish_automatic_revocation(
         &mut self,
         context: &mut Context,
         scope: RevocationScope,

@@ -200,7 +200,6 @@ impl AuthorityComponent {
         has_unauthorized |= !pages.is_empty();
         if !added_records.is_empty() {
             context.notify_roles_changed();
-            self.close_uncountable_invites(context, &added_records);
         }
         result?;
         Ok((added_records, has_unauthorized))
@@ -236,6 +235,7 @@ impl AuthorityComponent {
     ) -> bool {
         let is_new = self.apply_authority_record(context, record);
         if is_new {
+            self.mark_uncountable_invites(context, record);
             self.write_authority_record(context, record);
         }
         is_new

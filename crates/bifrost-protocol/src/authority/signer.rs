@@ -180,35 +180,37 @@ impl RecordSigner<'_> {
             0 => 0,
             _ => compute_unblock_mask(&block),
         };
-        self.sign_reinstatement(block, Some(until_ms), UnblockSummary { number, mask })
+        self.sign_reinstatement(block, Some(until_ms), number, mask)
     }
 
+    /// The reason of this signer must be [`UnblockSummary::REASON`].
     pub fn sign_unblock_summary(
         &mut self,
         target: Target,
         summary: UnblockSummary,
     ) -> Result<(), RecordError> {
         let id = UnblockSummary::compute_subject_id(target);
-        self.sign_reinstatement(id, UnblockSummary::UNTIL_MS, summary)
+        self.sign_reinstatement(id, Some(summary.until_ms), summary.number, summary.mask)
     }
 
     pub fn sign_cancellation(&mut self, revocation: RecordId) -> Result<(), RecordError> {
-        self.sign_reinstatement(revocation, None, UnblockSummary::default())
+        self.sign_reinstatement(revocation, None, 0, 0)
     }
 
     fn sign_reinstatement(
         &mut self,
         revocation: RecordId,
         until_ms: Option<u64>,
-        unblocks: UnblockSummary,
+        unblock_number: u32,
+        unblock_mask: u32,
     ) -> Result<(), RecordError> {
         self.sign_record(Reinstatement {
             issuer: self.identity.peer_id(),
             authority: self.context.authority,
             revocation,
             until_ms,
-            unblock_number: unblocks.number,
-            unblock_mask: unblocks.mask,
+            unblock_number,
+            unblock_mask,
             reason: self.reason.to_owned(),
             timestamp_ms: self.context.timestamp_ms,
         })

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bifrost_record::UnblockSummary;
+
 use super::{AuthorityComponent, AuthorityTimer};
 use crate::Context;
 use crate::runtime::Timer;
@@ -28,7 +30,7 @@ impl AuthorityComponent {
         } else if !context.catalog.is_accepting_writes() {
             return context.advance_timer(TIMER, SUMMARY_DELAY);
         }
-        let mut signer = self.create_record_signer(context, "");
+        let mut signer = self.create_record_signer(context, UnblockSummary::REASON);
         for (target, summary) in context.roles.list_missing_unblock_summaries() {
             if let Err(error) = signer.sign_unblock_summary(target, summary) {
                 tracing::warn!(%error, %target, "cannot sign an unblock summary");

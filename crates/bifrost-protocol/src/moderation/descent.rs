@@ -18,7 +18,7 @@ const MAX_ANCESTOR_COUNT: usize = 4096;
 enum Descent {
     Found,
     NotFound,
-    /// The ancestor with this rank names this parent, which is missing.
+    /// The ancestor with this rank names this parent or original, which is missing.
     Gap(Rank, EditId),
     TooDeep,
 }
@@ -36,22 +36,35 @@ impl Moderation {
             return Descent::NotFound;
         }
         let fetched = BTreeMap::from_iter(ancestors.iter().map(|edit| (edit.id(), edit)));
-        let mut child = winner.clone();
+        // Each has whether a reapplication repeats it. That also repeats the edits of its author on
+        // which its original directly builds.
+        let mut versions = vec![(winner.clone(), false)];
+        let mut result = Descent::NotFound;
         for _ in 0..MAX_ANCESTOR_COUNT {
-            if child.get_change_id() == edit.get_change_id() || child.parent() == Some(edit.id()) {
-                return Descent::Found;
-            }
-            let Some(id) = child
-                .parent()
-                .filter(|id| child.rank() > edit.rank() && Some(*id) != edit.parent())
-            else {
-                return Descent::NotFound;
+            let Some((child, is_repeated)) = versions.pop() else {
+                return result;
             };
-            let parent = (fetched.get(&id).map(|edit| (*edit).clone()))
-                .or_else(|| self.read_held_edit(context, &id));
-            match parent {
-                Some(parent) => child = parent,
-                None => return Descent::Gap(*child.rank(), id),
+            let is_same_author = child.author() == edit.author();
+            let can_repeat = is_same_author && child.is_protected() == edit.is_protected();
+            if is_repeated && !can_repeat {
+                continue;
+            } else if child.get_change_id() == edit.get_change_id()
+                || child.parent() == Some(edit.id())
+            {
+                return Descent::Found;
+            } else if child.rank() <= edit.rank() {
+                continue;
+            }
+            let parent_id = child.parent().filter(|id| Some(*id) != edit.parent());
+            let original_id = child.original().filter(|_| can_repeat);
+            for (id, is_repeated) in [(parent_id, is_repeated), (original_id, true)] {
+                let Some(id) = id else { continue };
+                let version = (fetched.get(&id).map(|edit| (*edit).clone()))
+                    .or_else(|| self.read_held_edit(context, &id));
+                match version {
+                    Some(version) => versions.push((version, is_repeated)),
+                    None => result = Descent::Gap(*child.rank(), id),
+                }
             }
         }
         Descent::TooDeep

@@ -21,6 +21,7 @@
 //! | `15`, edit id | the time at which this guest's pending edit was outranked without a decision |
 //! | `16`, edit id | the time at which the owner's peer received its rejection, without holding the edit |
 //! | `17`, video key | the key, the time from which its winner builds on a revoked edit, and the last winner known to do so |
+//! | `18`, invite id, rollback id | empty: the rollback may have revoked grants of that invite that this restored peer lacks |
 
 mod applied_edits;
 mod decision;

@@ -193,6 +193,10 @@ impl RoleTable {
             .collect();
         let unblocks = self.summarize_unblocks(&targets);
         context.authority = (context.authority).with_unblock_number(unblocks.number, unblocks.mask);
+        // No moderator revokes the owner's own records, so none may advance their dates.
+        if *signer != self.owner || kind != PartKind::Edit {
+            context.timestamp_ms = unblocks.skip_suspended_dates(now_ms);
+        }
         revocations.sort_by_key(|status| status.revocation.from_ms);
         for status in revocations {
             if status.contains_timestamp(context.timestamp_ms) {

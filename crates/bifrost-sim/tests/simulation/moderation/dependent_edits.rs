@@ -452,3 +452,42 @@ fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_rem
     }
     assert!(simulation.is_showing(0, &removal));
 }
+
+#[test]
+fn acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_removed() {
+    let mut simulation = start_with_one_video(15);
+    simulation.stop(MODERATOR);
+    simulation.partition(&[vec![0], vec![2, 4], vec![3, 5, 6, 7, GUEST]]);
+    let addition = add_tag(&mut simulation, 2, "oscar");
+    simulation.stop(4);
+    let original = set_title(&mut simulation, 2, "Corrected");
+    for synopsis in ["First.", "Second.", "Third."] {
+        set_synopsis(&mut simulation, 5, synopsis);
+    }
+    simulation.partition(&[vec![0], (1..=GUEST).collect()]);
+    simulation.run_for(seconds(180));
+    assert_eq!(get_body(&simulation, 3).tags, addition.body.tags);
+    let reapplication = simulation.get_shown(3, addition.video()).unwrap();
+    assert_eq!(reapplication.original(), Some(original.id()));
+    let removal = change_body(&mut simulation, 3, |body| {
+        body.tags.retain(|tag| tag != "oscar")
+    });
+    set_role_at_owner(&mut simulation, 2, Role::Blocked);
+    simulation.heal();
+    simulation.wait_until_shown(seconds(300), &removal);
+    simulation.start(4);
+    simulation.wait_until(seconds(600), "the offer", |simulation| {
+        (list_queue(simulation, 0).iter()).any(|item| item.edit.id() == addition.id())
+    });
+    let input = MergeInput {
+        ancestors: vec![reapplication, original],
+        ..MergeInput::default()
+    };
+    let result = simulation.call(0, |peer| {
+        peer.accept_reviewed_edit(&addition.id(), input, "")
+    });
+    assert!(
+        matches!(result, Err(CommandError::Merge(ConflictCause::Overlap(_)))),
+        "{result:?}"
+    );
+}

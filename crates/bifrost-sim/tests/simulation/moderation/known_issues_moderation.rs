@@ -3,7 +3,7 @@
 use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
 use super::rollback_period::roll_back_unreceived_edit;
 use super::supplements::{roll_back_unreceived_endorsement, start_absent_peers};
-use super::unblocks::unblock_on_both_sides;
+use super::unblocks::{edit_before_the_date_of_a_suspended_unblock, unblock_on_both_sides};
 use super::*;
 
 #[test]
@@ -48,5 +48,17 @@ fn undo_of_a_removal_does_not_publish_a_future_dated_fix_whose_rejection_the_own
         get_title(&simulation, 3, 0),
         "Video 0",
         "known issue: an undo publishes a future-dated rejected fix"
+    );
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: an undo revokes an edit that is dated hours before an unblock"
+)]
+fn undo_of_a_moderators_rollback_keeps_an_edit_after_an_unblock_that_is_dated_a_day_ahead() {
+    assert_eq!(
+        edit_before_the_date_of_a_suspended_unblock(86_400_000, false),
+        "Honest",
+        "known issue: an undo revokes an edit that is dated hours before an unblock"
     );
 }

@@ -290,8 +290,13 @@ fn returning_peer_gets_9000_governing_records() {
     wait_until_converged(&mut simulation);
 }
 
-#[test]
-fn restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant() {
+/// Returns the role of a key that redeems an invite with `uses` after a first key, the rollback of
+/// the issuer, and its restore. `command` runs with the rollback's id before the restore, and again after it.
+fn redeem_after_restore(
+    uses: u32,
+    is_blocking: bool,
+    command: fn(&mut Simulation, bifrost_record::RecordId, bool),
+) -> Role {
     use super::invites::{create_invite, join_with_ticket, start_without_newcomers};
 
     let mut simulation = start_without_newcomers(13, 5, 3, true);
@@ -299,20 +304,52 @@ fn restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant() {
     simulation.configure(1, |config, _| config.sync.disk_marker = Some(100));
     simulation.start(1);
     simulation.wait_until_ready();
-    let ticket = create_invite(&mut simulation, 1, 1);
+    let ticket = create_invite(&mut simulation, 1, uses);
     let backup = simulation.take_snapshot(1);
     join_with_ticket(&mut simulation, 6, &ticket);
     wait_until_role(&mut simulation, seconds(30), 6, Role::Member);
-    roll_back_key(&mut simulation, 1, false);
+    let id = roll_back_key(&mut simulation, 1, is_blocking);
     wait_until_role(&mut simulation, seconds(30), 6, Role::Guest);
+    command(&mut simulation, id, false);
+    simulation.run_for(seconds(10));
     simulation.restore(1, &backup);
     simulation.configure(1, |config, _| config.sync.disk_marker = Some(200));
     simulation.start(1);
     simulation.wait_until_ready();
+    command(&mut simulation, id, true);
+    simulation.run_for(seconds(10));
     join_with_ticket(&mut simulation, 7, &ticket);
     let new_ticket = create_invite(&mut simulation, 1, 1);
     join_with_ticket(&mut simulation, 8, &new_ticket);
     simulation.run_for(seconds(60));
-    wait_until_role(&mut simulation, seconds(0), 7, Role::Guest);
     wait_until_role(&mut simulation, seconds(0), 8, Role::Member);
+    (simulation.get_peer(0).get_roles()).get_role(&simulation.get_peer_id(7))
+}
+
+#[test]
+fn restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant() {
+    assert_eq!(redeem_after_restore(1, false, |_, _, _| {}), Role::Guest);
+    let role = redeem_after_restore(1, true, |simulation, _, is_restored| {
+        if is_restored {
+            let target = get_target(simulation, 1);
+            (simulation.call(0, |peer| peer.unblock_target(target, ""))).unwrap();
+        }
+    });
+    assert_eq!(role, Role::Guest, "after an unblock");
+    let role = redeem_after_restore(1, false, |simulation, _, is_restored| {
+        if is_restored {
+            roll_back_key(simulation, 1, false);
+        }
+    });
+    assert_eq!(role, Role::Guest, "after a second rollback");
+}
+
+#[test]
+fn restored_issuer_keeps_the_remaining_use_of_an_invite_after_the_undo_of_its_rollback() {
+    let role = redeem_after_restore(2, false, |simulation, id, is_restored| {
+        if !is_restored {
+            (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+        }
+    });
+    assert_eq!(role, Role::Member);
 }

@@ -316,3 +316,37 @@ fn undo_of_a_moderators_rollback_revokes_the_future_dated_edit_that_its_block_co
     (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
     wait_until_titles(&mut simulation, &["Video 0"]);
 }
+
+/// Returns the title after the undo of a rollback of moderator 1, which has blocked and unblocked
+/// member 3 under a clock that is `offset_ms` ahead. With `is_wiped`, the member has only the summary.
+pub(super) fn edit_before_the_date_of_a_suspended_unblock(
+    offset_ms: i64,
+    is_wiped: bool,
+) -> String {
+    let mut simulation = start_community(SimulationConfig::with_roles(11, 2, 4, 0).with_catalog(1));
+    let target = get_target(&simulation, 3);
+    simulation.set_clock_offset(1, offset_ms);
+    (simulation.call(1, |peer| peer.block_target(target, ""))).unwrap();
+    (simulation.call(1, |peer| peer.unblock_target(target, ""))).unwrap();
+    simulation.run_for(seconds(10));
+    let id = roll_back_key(&mut simulation, 1, false);
+    if is_wiped {
+        simulation.wipe(3);
+        simulation.start(3);
+    }
+    simulation.run_for(seconds(60));
+    submit_chain(&mut simulation, 0, &[(3, "Honest")]);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    get_title(&simulation, 2, 0)
+}
+
+#[test]
+fn undo_of_a_moderators_rollback_keeps_an_edit_after_an_unblock_under_a_fast_clock() {
+    for is_wiped in [false, true] {
+        assert_eq!(
+            edit_before_the_date_of_a_suspended_unblock(300_000, is_wiped),
+            "Honest"
+        );
+    }
+}
