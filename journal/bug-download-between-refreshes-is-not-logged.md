@@ -8,4 +8,8 @@
 
 **Fix.** In that case the adapter asks for the torrent's wasted bytes, and counts the progress up to the received bytes less those. Without an answer it counts nothing, as before.
 
-**Test.** `download_right_after_a_check_counts_without_its_wasted_bytes`.
+A model that tested this fix got 155 MB of junk credited: blocks of unfinished pieces are not counted as wasted, and the selection of a complete file paid for them. So the rule
+now applies only once all files are complete, and a short download of some of the files is still left out. A change of the selection paid for junk in a
+running download too, also before this fix. It now counts as no progress, which costs honest senders the bytes of that refresh.
+
+**Test.** `download_right_after_a_check_counts_without_its_wasted_bytes` and `selection_of_a_complete_file_pays_for_no_junk`.

@@ -76,6 +76,9 @@ pub(crate) struct TorrentChange {
     pub downloaded_session: Option<u64>,
     /// The bytes of the selected files that the client has.
     pub completed: Option<i64>,
+    /// The size of the selected files, and that of all files.
+    pub size: Option<i64>,
+    pub total_size: Option<i64>,
     pub state: Option<String>,
     /// The result of [`Client::fetch_wasted_bytes`], which is no part of the list.
     #[serde(skip)]

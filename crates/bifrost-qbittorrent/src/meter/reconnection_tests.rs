@@ -95,26 +95,50 @@ fn second_connection_of_an_address_counts_nothing_from_before_the_start() {
     assert_eq!(fixture.sum_increments(2), Bytes::default());
 }
 
+/// Lists `earlier_fields`, and then 100 MB of progress, all received from one sender, with `fields`.
+/// Returns the megabytes that the sender is credited with.
+fn count_credited_megabytes(
+    earlier_fields: Value,
+    mut fields: Value,
+    wasted_megabytes: Option<u64>,
+) -> u64 {
+    let mut fixture = Fixture::with_download();
+    fixture.list_torrent(earlier_fields);
+    fixture.read_connections(&[(2, 1, 0, 100)]);
+    fields["downloaded_session"] = json!(100 * MEGABYTE);
+    fields["completed"] = json!(100 * MEGABYTE);
+    let changes = serde_json::from_value(json!({ "torrents": { HASH: fields } })).unwrap();
+    let changes = (fixture.meter)
+        .add_wasted_bytes(changes, |_| wasted_megabytes.map(|count| count * MEGABYTE));
+    fixture.meter.update_torrents(changes, fixture.now);
+    fixture.wait_for_refresh();
+    let credited_bytes = fixture.sum_increments(2).downloaded_bytes;
+    assert_eq!(
+        fixture.meter.get_total_bytes().downloaded_bytes,
+        credited_bytes
+    );
+    credited_bytes / MEGABYTE
+}
+
 #[test]
 fn download_right_after_a_check_counts_without_its_wasted_bytes() {
     for (wasted_megabytes, expected_megabytes) in [(Some(0), 100), (Some(100), 0), (None, 0)] {
-        let mut fixture = Fixture::with_download();
-        fixture.list_torrent(json!({ "state": "checkingResumeData" }));
-        fixture.read_connections(&[(2, 1, 0, 100)]);
-        let bytes = 100 * MEGABYTE;
-        let fields =
-            json!({ "state": "stalledUP", "downloaded_session": bytes, "completed": bytes });
-        let changes = serde_json::from_value(json!({ "torrents": { HASH: fields } })).unwrap();
-        let changes = (fixture.meter)
-            .add_wasted_bytes(changes, |_| wasted_megabytes.map(|count| count * MEGABYTE));
-        fixture.meter.update_torrents(changes, fixture.now);
-        fixture.wait_for_refresh();
-        let expected_bytes = expected_megabytes * MEGABYTE;
-        assert_eq!(fixture.sum_increments(2).downloaded_bytes, expected_bytes);
+        let earlier_fields = json!({ "state": "checkingResumeData", "total_size": 100 * MEGABYTE });
+        let fields = json!({ "state": "stalledUP" });
         assert_eq!(
-            fixture.meter.get_total_bytes().downloaded_bytes,
-            expected_bytes
+            count_credited_megabytes(earlier_fields, fields, wasted_megabytes),
+            expected_megabytes
         );
+    }
+}
+
+#[test]
+fn selection_of_a_complete_file_pays_for_no_junk() {
+    for state in ["stalledUP", "stalledDL"] {
+        let earlier_fields =
+            json!({ "state": state, "size": MEGABYTE, "total_size": 300 * MEGABYTE });
+        let fields = json!({ "size": 101 * MEGABYTE });
+        assert_eq!(count_credited_megabytes(earlier_fields, fields, Some(0)), 0);
     }
 }
 
