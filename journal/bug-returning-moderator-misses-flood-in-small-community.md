@@ -11,4 +11,8 @@ the limit in bytes. The count of missed edits applied only the limit on their nu
 as a push would. Edits without a stored parent stay out of the sample, because a small change would count as a whole description. The count is also evaluated as soon as the
 peer is ready. Cost: those 64 reads and encodings, and 32 more bytes for each of up to 16,384 entries.
 
-**Test:** `returning_moderator_of_a_small_community_names_a_flood_of_large_edits`, and `returning_moderator_of_a_small_community_names_no_invite_for_many_small_edits` against a false alarm.
+A model that tested this fix found that new descriptions were left out of the sample too. So a flood of them was missed, and many short ones beside a few
+long rewrites were named as a flood. They now count with their own size.
+
+**Test:** `returning_moderator_of_a_small_community_names_a_flood_of_new_descriptions`, `returning_moderator_of_a_small_community_names_no_invite_for_a_few_large_rewrites`,
+`returning_moderator_of_a_small_community_names_a_flood_of_large_edits`, and `returning_moderator_of_a_small_community_names_no_invite_for_many_small_edits` against a false alarm.

@@ -2,7 +2,7 @@
 //!
 //! The meters of `flows` forget an edit within seconds, and a catch-up brings only winners. So a
 //! moderator also counts the fetched winners and their ancestors by the time that they were signed.
-//! Their sizes as pushes are estimated from a sample of those whose parents are stored.
+//! Their sizes as pushes are estimated from a sample.
 
 use std::collections::BTreeMap;
 
@@ -94,24 +94,29 @@ impl Context {
         }
     }
 
-    /// Returns the mean size as a push of the edits of `flow` in the window from `first_second`, or 0
-    /// if none in the sample has a stored parent. No edit counts more than towards its signer's rate.
+    /// Returns the mean size as a push of the edits of `flow` in the window from `first_second`. One
+    /// whose parent is missing has the mean size of those with a stored parent, or 0 if there is none.
+    /// No edit counts more than towards its signer's rate.
     fn estimate_push_bytes(&self, flow: Flow, first_second: u64) -> f64 {
         let ids: Vec<_> = (self.flows.missed.list_window_edits(first_second))
             .filter_map(|(other, _, id)| (other == flow).then_some(id))
             .collect();
         let read_edit = |id: &EditId| self.reader.get_edit(id).ok().flatten();
-        let sizes: Vec<_> = (ids.iter())
-            .step_by(ids.len() / MAX_SIZE_SAMPLE_COUNT + 1)
-            .filter_map(|id| {
-                let edit = read_edit(id)?;
-                let parent = read_edit(&edit.parent()?)?;
-                let packed = AddressedEdit::pack(&edit, Some(&parent), Some(&self.roles));
-                let bytes = encode(&packed).len() + PACKET_OVERHEAD_BYTES;
-                Some((bytes as f64).min(MIN_SIGNER_EDIT_BYTES))
-            })
+        let sample =
+            (ids.iter().step_by(ids.len() / MAX_SIZE_SAMPLE_COUNT + 1)).filter_map(read_edit);
+        let (changes, creations): (Vec<_>, Vec<_>) =
+            sample.partition(|edit| edit.parent().is_some());
+        let measure_push = |edit: &VerifiedEdit, parent: Option<&VerifiedEdit>| {
+            let packed = AddressedEdit::pack(edit, parent, Some(&self.roles));
+            ((encode(&packed).len() + PACKET_OVERHEAD_BYTES) as f64).min(MIN_SIGNER_EDIT_BYTES)
+        };
+        let change_sizes: Vec<_> = (changes.iter())
+            .filter_map(|edit| Some(measure_push(edit, Some(&read_edit(&edit.parent()?)?))))
             .collect();
-        sizes.iter().sum::<f64>() / sizes.len().max(1) as f64
+        let mean_change_bytes = change_sizes.iter().sum::<f64>() / change_sizes.len().max(1) as f64;
+        let creation_bytes: f64 = creations.iter().map(|edit| measure_push(edit, None)).sum();
+        (mean_change_bytes * changes.len() as f64 + creation_bytes)
+            / (changes.len() + creations.len()).max(1) as f64
     }
 }
 

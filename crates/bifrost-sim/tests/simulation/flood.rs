@@ -64,6 +64,9 @@ fn start_honest_community(offline_role: Role) -> Simulation {
     simulation
 }
 
+/// No catalog of these tests has this video, or a later one.
+const FIRST_NEW_VIDEO: u64 = 100_000;
+
 /// Replaces a synopsis by 64 hexadecimal digits for each of `hash_count`.
 fn submit_text(
     simulation: &mut Simulation,
@@ -73,14 +76,18 @@ fn submit_text(
 ) -> VerifiedEdit {
     let time = simulation.get_time();
     let hash_index = |index| blake3::hash(format!("{time:?} {author} {index}").as_bytes());
-    let change = Change::Patch {
-        title: None,
-        tags: None,
-        synopsis: Some(
-            (0..hash_count)
-                .map(|index| hash_index(index).to_string())
-                .collect(),
-        ),
+    let synopsis = String::from_iter((0..hash_count).map(|index| hash_index(index).to_string()));
+    let change = match video_number {
+        FIRST_NEW_VIDEO.. => Change::Replace {
+            title: "New".into(),
+            tags: Vec::new(),
+            synopsis,
+        },
+        _ => Change::Patch {
+            title: None,
+            tags: None,
+            synopsis: Some(synopsis),
+        },
     };
     let request = EditRequest::new(make_video(video_number), change);
     (simulation.call(author, |peer| peer.submit_edit(request))).unwrap()

@@ -152,8 +152,9 @@ fn moderator_that_joined_by_the_flooding_invite_names_it() {
 }
 
 /// Pauses the owner of a community with too few other members for the limit on the number of edits,
-/// while 30 synopses a second are replaced by `hash_count` hashes. Returns how many invites it then names.
-fn count_invites_named_after_pause(hash_count: usize) -> usize {
+/// during 30 edits a second. `describe_edit` maps the number of an edit to its video and the hashes in
+/// its synopsis. Returns how many invites an online peer and the owner then name.
+fn count_invites_named_after_pause(describe_edit: fn(u64) -> (u64, usize)) -> [usize; 2] {
     let mut config = describe_small_ring();
     for spec in &mut config.peers[INVITED.end..] {
         spec.role = Role::Sybil;
@@ -163,23 +164,49 @@ fn count_invites_named_after_pause(hash_count: usize) -> usize {
     simulation.pause(0);
     for number in 0..450 {
         let author = SMALL_RING.start + number % SMALL_RING.len();
-        submit_text(&mut simulation, author, number as u64 % 20, hash_count);
+        let (video, hash_count) = describe_edit(number as u64);
+        submit_text(&mut simulation, author, video, hash_count);
         simulation.run_for(Duration::from_secs(1) / 30);
     }
     simulation.run_for(Duration::from_secs(90));
-    let expected_count = simulation.get_peer(1).list_flooding_invites().len();
-    assert_eq!(expected_count, usize::from(hash_count > 1));
+    let online_count = simulation.get_peer(1).list_flooding_invites().len();
     simulation.resume(0);
     simulation.run_for(Duration::from_secs(60));
-    simulation.get_peer(0).list_flooding_invites().len()
+    [
+        online_count,
+        simulation.get_peer(0).list_flooding_invites().len(),
+    ]
 }
 
 #[test]
 fn returning_moderator_of_a_small_community_names_a_flood_of_large_edits() {
-    assert_eq!(count_invites_named_after_pause(32), 1);
+    assert_eq!(
+        count_invites_named_after_pause(|number| (number % 20, 32)),
+        [1, 1]
+    );
 }
 
 #[test]
 fn returning_moderator_of_a_small_community_names_no_invite_for_many_small_edits() {
-    assert_eq!(count_invites_named_after_pause(1), 0);
+    assert_eq!(
+        count_invites_named_after_pause(|number| (number % 20, 1)),
+        [0, 0]
+    );
+}
+
+#[test]
+fn returning_moderator_of_a_small_community_names_a_flood_of_new_descriptions() {
+    assert_eq!(
+        count_invites_named_after_pause(|number| (FIRST_NEW_VIDEO + number, 32)),
+        [1, 1]
+    );
+}
+
+#[test]
+fn returning_moderator_of_a_small_community_names_no_invite_for_a_few_large_rewrites() {
+    let describe_edit = |number| match number % 20 {
+        0 => (0, 32),
+        _ => (FIRST_NEW_VIDEO + number, 1),
+    };
+    assert_eq!(count_invites_named_after_pause(describe_edit), [0, 0]);
 }
