@@ -147,7 +147,14 @@ impl Cleaner {
             // The error may be temporary, and the sector may hold the only copy of a record.
             engine.totals.mark_segment_live(self.victim.segment);
         } else if is_finished {
-            engine.totals.segments.remove(&self.victim.segment);
+            let (log, segment) = (&shared.database.log, self.victim.segment);
+            let expected_bytes =
+                (engine.totals.segments.get(&segment)).map(|usage| usage.total_bytes);
+            // A file that is truncated between two frames has no invalid bytes.
+            if Some(log.get_segment_bytes(segment)?) < expected_bytes {
+                record_discarded_frames(&log.directory).map_err(convert_io_error)?;
+            }
+            engine.totals.segments.remove(&segment);
         }
         shared.state.lock().update_totals(&engine, &shared.options);
         parking_lot::MutexGuard::unlock_fair(engine);

@@ -87,7 +87,13 @@ pub(crate) fn recover_store(
     let mut previous_index = None;
     let mut replay_bytes = 0;
     let replayed = Checkpoint::read_file(&log).and_then(|mut checkpoint| {
-        recovery.expected_segments = SegmentLengths::from_totals(&checkpoint.totals);
+        let segment_lengths = SegmentLengths::from_totals(&checkpoint.totals);
+        if segment_lengths != recovery.expected_segments {
+            // An earlier release wrote no such file, and a rebuild can delete the checkpoint. After a
+            // failure, as on a full disk, the next checkpoint writes it.
+            let _ = segment_lengths.write_file(&log);
+        }
+        recovery.expected_segments = segment_lengths;
         if checkpoint.totals.log_end.segment == appender.end.segment {
             recovery.durable_end = recovery.durable_end.max(checkpoint.totals.log_end);
         }

@@ -16,7 +16,7 @@ use crate::totals::Totals;
 const FILE_NAME: &str = "segments";
 
 /// The length in bytes of each segment that is in use. The default lists no segment.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SegmentLengths(BTreeMap<u64, u64>);
 
 impl SegmentLengths {

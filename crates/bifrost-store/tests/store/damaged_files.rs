@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use bifrost_catalog::store::{CatalogChecksum, Store};
+use bifrost_catalog::store::{CatalogChecksum, Store, Table, Write};
 use bifrost_store::{OpenedStore, read_disk_marker};
 
 use crate::model::{ALL_KEYS, Model};
@@ -188,26 +188,32 @@ fn rebuild_without_a_checkpoint_detects_a_lost_segment() {
     }
 }
 
-#[test]
-fn rebuild_distinguishes_a_lost_segment_from_a_cleaned_one() {
-    use bifrost_catalog::store::{Table, Write};
+fn overwrite_value(opened: &mut OpenedStore) {
+    opened.store.write(Write::Metadata {
+        table: Table::Application,
+        key: b"overwritten".to_vec(),
+        value: Some(vec![0; 8192]),
+    });
+    opened.handle.flush(TIMEOUT).unwrap();
+}
 
+/// Returns a closed store with several segments, and gaps that the cleaner has left.
+fn create_cleaned_store() -> tempfile::TempDir {
     let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(5, 100));
     extend_store(directory.path(), &mut model, 700);
     let mut opened = open_store(directory.path(), BUDGET_BYTES);
-    for _ in 0..100 {
-        opened.store.write(Write::Metadata {
-            table: Table::Application,
-            key: b"overwritten".to_vec(),
-            value: Some(vec![0; 8192]),
-        });
-        opened.handle.flush(TIMEOUT).unwrap();
-    }
+    (0..100).for_each(|_| overwrite_value(&mut opened));
     crate::wait_until("two segments are cleaned", || {
         opened.reader.get_metrics().cleaned_segment_count > 1
     });
     opened.handle.close(TIMEOUT).unwrap();
     assert!(list_segments(directory.path()).len() > 1);
+    directory
+}
+
+#[test]
+fn rebuild_distinguishes_a_lost_segment_from_a_cleaned_one() {
+    let directory = create_cleaned_store();
     for prefixes in [&["checkpoint"][..], &["index-"], &["index-", "segments"]] {
         assert_lost_segments_are_detected(directory.path(), prefixes);
     }
@@ -217,4 +223,38 @@ fn rebuild_distinguishes_a_lost_segment_from_a_cleaned_one() {
         &["checkpoint", "segments"],
         |_| {}
     ));
+}
+
+#[test]
+fn start_writes_the_list_of_segments_that_an_earlier_release_lacks() {
+    let directory = create_cleaned_store();
+    fs::remove_file(directory.path().join("segments")).unwrap();
+    let _opened = open_store(directory.path(), BUDGET_BYTES);
+    assert!(directory.path().join("segments").exists());
+}
+
+#[test]
+fn rebuild_detects_an_emptied_segment_that_the_cleaner_has_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), BUDGET_BYTES);
+    // These values stay in use until the segment is emptied.
+    let write_values = |opened: &mut OpenedStore| {
+        for key in 0..40 {
+            opened.store.write(Write::Metadata {
+                table: Table::Application,
+                key: vec![key],
+                value: Some(vec![0; 8192]),
+            });
+            opened.handle.flush(TIMEOUT).unwrap();
+        }
+    };
+    write_values(&mut opened);
+    let first_segment = list_segments(directory.path()).remove(0);
+    opened.handle.close(TIMEOUT).unwrap();
+    fs::write(&first_segment, []).unwrap();
+    let mut opened = open_store(directory.path(), BUDGET_BYTES);
+    write_values(&mut opened);
+    crate::wait_until("the first segment is deleted", || !first_segment.exists());
+    opened.handle.close(TIMEOUT).unwrap();
+    assert!(is_loss_detected(directory.path(), &["checkpoint"], |_| {}));
 }
