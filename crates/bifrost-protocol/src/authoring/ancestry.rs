@@ -127,8 +127,10 @@ impl<'a> Ancestry<'a> {
     /// Returns whether `version` reapplies or accepts an edit that can be by `author`.
     pub fn may_merge_edit_of(&self, version: &Node, author: PeerId) -> bool {
         version.original.is_some() && version.author == author
-            || (version.accepted_id)
-                .is_some_and(|id| self.read_node(&id).is_none_or(|node| node.author == author))
+            || (version.accepted_id).is_some_and(|id| {
+                self.read_merged_node(&id)
+                    .is_none_or(|node| node.author == author)
+            })
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -219,6 +221,11 @@ impl<'a> Ancestry<'a> {
             }
         }
         self.chain.get(index).copied()
+    }
+
+    /// Like [`Self::read_node`], for an edit that can also have been fetched by its id.
+    pub fn read_merged_node(&self, id: &EditId) -> Option<Node> {
+        (self.read_node(id)).or_else(|| self.fetched.bases.get(id).map(Node::from))
     }
 
     /// A corrupt version counts as missing, so that it is fetched.

@@ -443,6 +443,9 @@ impl Examiner<'_> {
                 witness,
                 is_concurrent,
             } => {
+                if is_concurrent && self.may_reapply_ancestor(own, transition) {
+                    self.request_accepted_edits(transition)?;
+                }
                 // The text that the edit changed can itself descend from a lower witness.
                 let is_doubtful = is_concurrent
                     && (witness < *rank || self.may_reapply_ancestor(own, transition));
@@ -556,6 +559,22 @@ impl Examiner<'_> {
         }
     }
 
+    /// Fails if a request may still bring an edit that a version since the last examination accepts.
+    fn request_accepted_edits(
+        &self,
+        transition: &mut Transition<'_>,
+    ) -> Result<(), ExaminationError> {
+        let (Some(rank), ancestry) = (transition.common_ancestor, &mut transition.ancestry) else {
+            return Ok(());
+        };
+        let mut ids =
+            (ancestry.list_ancestors(Some(rank)).into_iter()).filter_map(|node| node.accepted_id);
+        match ids.find(|id| !self.fetched.is_exhausted && ancestry.read_merged_node(id).is_none()) {
+            Some(id) => Err(ExaminationError::MissingBase(id)),
+            None => Ok(()),
+        }
+    }
+
     /// Returns whether a version since the last examination may reapply or accept a lost ancestor of `own`.
     /// That could replace the change, although no person has seen it.
     fn may_reapply_ancestor(&self, own: &OwnEdit, transition: &mut Transition<'_>) -> bool {
@@ -563,7 +582,13 @@ impl Examiner<'_> {
             return true;
         };
         let mut reapplications = ancestry.list_ancestors(Some(rank));
-        reapplications.retain(|node| node.get_merged_id().is_some());
+        // The author of an accepted edit that outranks the witness has seen the change.
+        let is_above_witness = |accepted: Node| matches!(own.entry.state, State::Applied { witness, .. } if accepted.rank > witness);
+        reapplications.retain(|node| {
+            node.original.is_some()
+                || (node.accepted_id)
+                    .is_some_and(|id| !ancestry.read_merged_node(&id).is_some_and(is_above_witness))
+        });
         if reapplications.is_empty() {
             return false;
         }
@@ -688,7 +713,7 @@ impl Examiner<'_> {
         let mut successor_ids = own.entry.reapplications.clone();
         successor_ids.push(own.edit.id());
         for id in merges.iter().filter_map(Node::get_merged_id) {
-            let merged = (ancestry.read_node(&id)).or(self.fetched.bases.get(&id).map(Node::from));
+            let merged = ancestry.read_merged_node(&id);
             let Some(merged) = merged else {
                 return match self.fetched.is_exhausted {
                     true => Ok(true),
@@ -1190,8 +1215,10 @@ fn list_duplicating_fields(
             [&parent.body, &change.body, current].map(|body| extract_field(body, *field));
         base != own
             && (ancestors.iter().map(|edit| &edit.body).chain([fork])).any(|earlier| {
-                let restored = remove_undone_changes(&extract_field(earlier, *field), &base, &own);
-                restored.is_duplicate_restoration(&base, &current)
+                let earlier = extract_field(earlier, *field);
+                remove_undone_changes(&earlier, &base, &own)
+                    .is_duplicate_restoration(&base, &current)
+                    || own.repeats_removed_words([&earlier, &base], &current)
             })
     });
     fields

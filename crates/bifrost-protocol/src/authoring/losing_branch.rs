@@ -115,11 +115,14 @@ impl LosingBranch {
         if fork.as_ref() == Some(&base) {
             return Some(base);
         }
-        if let Some(kept) = fork.map(|fork| remove_undone_changes(&fork, &base, &own))
+        if let Some(kept) = (fork.as_ref()).map(|fork| remove_undone_changes(fork, &base, &own))
             && (has_conflict(&base, &kept, &current)
                 || kept.is_duplicate_restoration(&base, &current))
         {
             base = is_change_included(&base, &kept, &current).then_some(kept)?;
+        }
+        if fork.is_some_and(|fork| own.repeats_removed_words([&fork, &base], &current)) {
+            return None;
         }
         (!has_conflict(&base, &own, &current) || !is_change_included(&base, &own, &current))
             .then_some(base)

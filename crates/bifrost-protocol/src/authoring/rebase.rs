@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
     Body, EditId, EditKind, Field, MAX_COMPARED_VERSION_COUNT, RoleTable, Target, Validity,
-    VerifiedEdit, is_change_included, is_change_redundant, merge_bodies, remove_undone_changes,
+    VerifiedEdit, is_addition_removed, is_change_included, is_change_redundant, merge_bodies,
+    remove_undone_changes,
 };
 
 use super::ancestry::Node;
 use super::examination::ExaminationError;
 use super::own_edit::{OwnEdit, check_own_headers};
+use super::reverts::{TEXT_FIELDS, copy_field, extract_field};
 use super::table::State;
 use crate::errors::ConflictCause;
 use crate::store::{StoreReader, Write};
@@ -71,15 +73,25 @@ pub(super) struct Rebase<'a> {
 /// suffice: after a change of the adjacent word, it has a replacement at the position of an undone part.
 fn remove_undone_parts(base: &Body, own: Body, branch: &[&Body]) -> Body {
     let mut body = remove_undone_changes(base, &own, branch[0]);
-    if is_change_included(base, &body, branch[0]) {
+    if body.deleted || is_change_included(base, &body, branch[0]) {
         return body;
     }
-    for (index, version) in branch.iter().enumerate().skip(1) {
-        let remainder = remove_undone_changes(base, &body, version);
-        let is_made_again = |later: &&Body| is_change_included(&remainder, &body, later);
-        if version.deleted == body.deleted && !branch[..index].iter().any(is_made_again) {
-            body = remainder;
+    for field in TEXT_FIELDS {
+        let [base, mut own] = [base, &body].map(|body| extract_field(body, field));
+        let texts = Vec::from_iter(branch.iter().map(|body| extract_field(body, field)));
+        for (index, text) in texts.iter().enumerate().skip(1) {
+            let remainder = remove_undone_changes(&base, &own, text);
+            // One added or removed word suffices, because the others can be corrected.
+            let is_made_again = |later: &Body| {
+                is_change_included(&remainder, &own, later)
+                    || is_addition_removed(&remainder, &own, later, text)
+                    || is_addition_removed(&own, &remainder, text, later)
+            };
+            if !branch[index].deleted && !texts[..index].iter().any(is_made_again) {
+                own = remainder;
+            }
         }
+        copy_field(field, &own, &mut body);
     }
     body
 }

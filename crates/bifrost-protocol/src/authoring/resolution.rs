@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
-    Body, EditId, Field, Merge, VerifiedEdit, is_change_included, merge_bodies,
-    remove_undone_changes,
+    Body, EditId, Field, Merge, VerifiedEdit, is_change_included, is_change_redundant,
+    merge_bodies, remove_undone_changes,
 };
 
 use super::own_edit::OwnEdit;
@@ -68,9 +68,9 @@ fn has_removed_parts([base, own, successor, body]: [&Body; 4]) -> bool {
         let [base, own, successor, body] =
             [base, own, successor, body].map(|body| extract_field(body, field));
         let remainder = remove_undone_changes(&base, &own, &successor);
-        is_change_included(&base, &own, &body)
+        is_change_redundant(&base, &own, &body)
             || is_change_included(&base, &remainder, &successor)
-                && is_change_included(&remainder, &own, &body)
+                && is_change_redundant(&remainder, &own, &body)
     };
     body.deleted == own.deleted
         && [Field::Title, Field::Tags, Field::Synopsis]

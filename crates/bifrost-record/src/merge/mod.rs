@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
 use moves::is_added_term_removed;
-use text::{has_repeated_words, is_text_included, merge_text, remove_undone_text};
+use text::{
+    has_repeated_words, is_removed_pair_repeated, is_text_included, merge_text, remove_undone_text,
+};
 
 /// Limit on the versions that are searched for the change of one edit.
 pub const MAX_COMPARED_VERSION_COUNT: usize = 256;
@@ -257,6 +259,14 @@ impl Body {
             && merge_bodies(base, self, other)
                 .body
                 .has_repeated_words([self, other], 1)
+    }
+
+    /// Returns whether merging this change of `base` into `other` repeats consecutive words that `base`
+    /// had removed from `earlier`. Unlike [`Self::is_duplicate_restoration`], it needs no exact undo.
+    pub fn repeats_removed_words(&self, [earlier, base]: [&Self; 2], other: &Self) -> bool {
+        let bodies = [earlier, base, self, other];
+        is_removed_pair_repeated(bodies.map(|body| &*body.title))
+            || is_removed_pair_repeated(bodies.map(|body| &*body.synopsis))
     }
 
     /// Returns whether a text of this body repeats a sequence of `length` words more often than each of

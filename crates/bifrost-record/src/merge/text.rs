@@ -55,6 +55,20 @@ pub(super) fn has_repeated_words([own, other, merged]: [&str; 3], length: usize)
         .any(|[own, other, merged]| merged > own.max(other).max(&1))
 }
 
+/// Returns whether the merge repeats a pair of words that `earlier` has and `base` lacks.
+pub(super) fn is_removed_pair_repeated([earlier, base, own, other]: [&str; 4]) -> bool {
+    if earlier == base {
+        return false;
+    }
+    let merged = merge_text(base, own, other).text;
+    let [earlier_texts, merged_texts] = [[earlier, base, ""], [own, other, &merged]]
+        .map(|texts| texts.map(|text| Vec::from_iter(text.unicode_words())));
+    let earlier_counts = count_word_sequences(&earlier_texts, 2);
+    (count_word_sequences(&merged_texts, 2).iter()).any(|(pair, [own, other, merged])| {
+        merged > own.max(other).max(&1) && matches!(earlier_counts.get(pair), Some([_, 0, _]))
+    })
+}
+
 /// Counts each sequence of `length` words in each of three texts.
 fn count_word_sequences<'a>(
     texts: &'a [Vec<&'a str>; 3],

@@ -206,3 +206,31 @@ fn reapplied_edit_that_a_lost_successor_changed_is_no_conflict_after_an_absence(
     assert_eq!(get_body(&simulation, 0).tags.last().unwrap(), "noir");
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
+
+#[test]
+fn included_edit_that_an_accepted_proposal_replaced_during_an_absence_is_no_conflict() {
+    for proposer in [7, 4] {
+        let mut simulation = start_partition(41);
+        add_tag(&mut simulation, 4, "noir");
+        simulation.stop(4);
+        let edit = set_title(&mut simulation, 2, "Sleepy");
+        set_title(&mut simulation, 1, "Sleepy");
+        heal_partition(&mut simulation);
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+        simulation.stop(2);
+        simulation.start(4);
+        simulation.run_for(seconds(60));
+        for id in list_review_ids(&simulation) {
+            (simulation.call(0, |peer| peer.decide_review(&id, false, ""))).unwrap();
+        }
+        set_title(&mut simulation, proposer, "Awake");
+        simulation.run_for(seconds(60));
+        // The proposal is then outdated, so a fix accepts it.
+        extend_branch(&mut simulation, 1, 1);
+        accept_queued_edits(&mut simulation);
+        simulation.start(2);
+        simulation.run_for(seconds(120));
+        assert_eq!(get_body(&simulation, 2).title, "Awake");
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+    }
+}

@@ -12,22 +12,23 @@ const AUTHOR: usize = 2;
 /// Resolves the conflict `edit` with the fetched history, as the API does.
 pub(super) fn resolve_conflict(simulation: &mut Simulation, edit: &VerifiedEdit) -> Resolution {
     assert_eq!(get_outcome(simulation, edit), Outcome::Conflict);
+    let index = simulation.find_index(&edit.author()).unwrap();
     let query = HistoryQuery {
         key: edit.key(),
         before: None,
         limit: 256,
     };
     let (sender, receiver) = mpsc::channel();
-    simulation.call(AUTHOR, |peer| {
+    simulation.call(index, |peer| {
         peer.fetch_history(query, HistoryScope::All(Vec::new()), move |_, page| {
             sender.send(page).unwrap()
         })
     });
     simulation.run_for(seconds(7));
     let versions = receiver.try_recv().unwrap().unwrap().versions;
-    let parent = (simulation.get_store(AUTHOR)).get_edit(&edit.parent().unwrap());
-    let (base, current) = (parent.unwrap().unwrap(), get_body(simulation, AUTHOR));
-    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let parent = (simulation.get_store(index)).get_edit(&edit.parent().unwrap());
+    let (base, current) = (parent.unwrap().unwrap(), get_body(simulation, index));
+    let reader = simulation.get_peer(index).get_outcome_reader();
     (reader.compute_resolution(edit, &base.body, &current, &versions)).unwrap()
 }
 
@@ -300,4 +301,25 @@ fn resolution_has_a_change_that_was_undone_and_made_again() {
         "{:?}",
         resolution.merge.body.title
     );
+}
+
+#[test]
+fn resolution_records_a_successor_whose_removed_part_overlaps_the_winner() {
+    let mut simulation = start_with_title("The crew is tired.");
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = "The crew is awake.".into();
+        body.synopsis += " Left.";
+    });
+    let successor = set_title(&mut simulation, 3, "The crew is tired.");
+    set_title(&mut simulation, 6, "The crew is not awake.");
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    let body = Body {
+        synopsis: "Chosen".into(),
+        ..resolution.merge.body.clone()
+    };
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let conflicts = reader.list_resolved_conflicts(&edit, Some(&resolution), &body);
+    assert_eq!(conflicts[0].successors, [successor]);
 }

@@ -89,6 +89,15 @@ fn late_rollback_of_a_successor_repeats_no_part_that_another_one_undid() {
 #[test]
 fn restoration_of_a_lost_deletion_duplicates_no_sentence() {
     let base = "Trains leave early. Snow falls slowly. Nobody waits for long there.";
+    check_restoration(base, base);
+    check_restoration(
+        base,
+        &base.replace("slowly.", "slowly. Music plays softly."),
+    );
+}
+
+/// Lets a reader restore a sentence of `base` in the text `restored`, and resolves the conflict.
+fn check_restoration(base: &str, restored: &str) {
     let mut simulation = start_with_title(base);
     set_title(
         &mut simulation,
@@ -101,7 +110,7 @@ fn restoration_of_a_lost_deletion_duplicates_no_sentence() {
         &base.replace("Snow falls slowly. ", ""),
     );
     simulation.stop(AUTHOR);
-    set_title(&mut simulation, READER, base);
+    let edit = set_title(&mut simulation, READER, restored);
     set_title(
         &mut simulation,
         6,
@@ -113,6 +122,14 @@ fn restoration_of_a_lost_deletion_duplicates_no_sentence() {
     simulation.run_for(seconds(120));
     let title = get_body(&simulation, 0).title;
     assert_eq!(title.matches("Snow").count(), 1, "{title}");
+    if get_outcome(&simulation, &edit) == Outcome::Conflict {
+        let resolution = resolve_conflict(&mut simulation, &edit);
+        let title = resolution.merge.body.title;
+        assert!(
+            title.matches("Snow").count() == 1 || !resolution.ambiguous_fields.is_empty(),
+            "{title}"
+        );
+    }
 }
 
 #[test]
@@ -177,4 +194,26 @@ fn addition_that_its_author_removed_and_made_again_outlasts_the_merge_of_its_anc
         title.contains("A1") || get_outcome(&simulation, &edit) == Outcome::Conflict,
         "{title}"
     );
+}
+
+#[test]
+fn reapplication_has_the_parts_that_a_successor_restored_with_a_correction() {
+    let mut simulation = start_with_title("The crew is tired. Trains leave.");
+    let base = get_body(&simulation, AUTHOR);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = "The crew is exausted. Trains leave. It was filmed in Norway.".into();
+        body.tags.push("norway".into());
+    });
+    change_body(&mut simulation, VANDAL, |body| *body = base);
+    change_body(&mut simulation, READER, |body| {
+        body.title = edit.body.title.replace("exausted", "exhausted");
+        body.tags.push("norway".into());
+    });
+    simulation.stop(READER);
+    simulation.stop(VANDAL);
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    let body = get_body(&simulation, 0);
+    assert!(body.title.contains("Norway"), "{}", body.title);
+    assert_eq!(body.tags, edit.body.tags);
 }
