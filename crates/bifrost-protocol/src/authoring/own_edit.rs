@@ -7,6 +7,7 @@ use bifrost_record::{
     is_change_included, is_change_redundant, is_protection_missing, merge_bodies,
 };
 
+use super::ancestry::{Ancestry, FetchedHistory};
 use super::table::{Entry, MergeRecord, State, read_fetched_parent};
 use crate::decisions::read_review_decision;
 use crate::message::moderation::ReviewDecision;
@@ -105,7 +106,10 @@ impl OwnEdit {
     }
 
     /// Lists the ranks of the valid edits that have the whole change. No rejection takes one back.
+    /// One on which the last attempt builds is left out, because a late merge has undone it.
     pub fn list_valid_attempts(&self, reader: &dyn StoreReader, roles: &RoleTable) -> Vec<Rank> {
+        let (last_attempt, fetched) = (self.get_last_attempt(), FetchedHistory::default());
+        let mut ancestry = Ancestry::new(reader, &fetched, last_attempt.into());
         (self
             .get_complete_reapplications()
             .iter()
@@ -113,6 +117,9 @@ impl OwnEdit {
         .filter_map(|id| reader.get_edit(id).ok()?)
         .filter(|attempt| roles.check_edit(attempt).is_valid_if_stored())
         .map(|attempt| *attempt.rank())
+        .filter(|rank| {
+            rank == last_attempt.rank() || ancestry.find_common_ancestor(*rank) != Some(*rank)
+        })
         .collect()
     }
 

@@ -212,3 +212,23 @@ fn removal_outlasts_a_shared_reapplication_of_the_lost_addition() {
         assert_removal_is_accounted_for(&simulation, &removal);
     }
 }
+
+#[test]
+fn removal_whose_repetition_is_rejected_reads_as_rejected() {
+    let mut simulation = start_partition(34);
+    let removal = create_lost_removal(&mut simulation, |body| body.tags.push("noir".into()));
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    simulation.start(2);
+    simulation.wait_until(seconds(120), "the addition is reapplied", |simulation| {
+        get_body(simulation, 1).tags.contains(&"oscar".to_owned())
+    });
+    simulation.pause(3);
+    set_title(&mut simulation, 1, "Protected");
+    simulation.resume(3);
+    simulation.run_for(seconds(60));
+    let id = list_review_ids(&simulation)[0];
+    (simulation.call(0, |peer| peer.decide_review(&id, false, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &removal), Outcome::Rejected);
+}
