@@ -10,7 +10,7 @@ cannot see that words were added and removed.
 
 **Fix.** An acceptance first fetches the winner's missing ancestors. If the edit is one of them and the merge would change the text, the answer is a conflict. So it is
 if the edit is revoked and no peer supplies them. The review page then offers *Resolve*. Such an edit can still be listed, since only the fetch shows it to be an ancestor.
-Cost: one history request for an acceptance across a gap, and `--overwrite` if that history is lost.
+Cost: one history request for an acceptance across a gap, and `--overwrite` if that history is lost or has over 4,096 versions.
 
 A model that tested this showed that it missed an edit that was reapplied together with its author's next one. The search now also follows originals.
 

@@ -10,6 +10,6 @@ change is in no text, reads as `revoked`, and is in no review queue.
 **Fix.** Holders store a row for such a video for 30 days, with the last winner that is known to build on its revoked edits. They also do so when an
 offer ends because a successor has arrived. A new winner that is a child of that one only updates the row. After any other, they examine the video again.
 A pull brings only winners, so they first fetch the missing ancestors; otherwise every holder that was offline would offer the edit. If no peer has those
-ancestors, the edit goes to review. Cost: one small write for each new winner of such a video, and one history request after an absence; neither was timed.
+ancestors for a minute, the edit goes to review; a model that tested my first version showed that a single attempt fails if the links are lost just then. Cost: one small write for each new winner of such a video, and one history request after an absence; neither was timed.
 
 **Test.** `demoted_members_edit_reaches_review_once_its_successor_is_outranked`, `returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds`.

@@ -11,18 +11,20 @@ use serde::{Deserialize, Serialize};
 
 use super::submission::OFFER_LIFETIME_MS;
 use super::{APPLIED_PREFIX, Moderation, ModerationTimer};
-use crate::Context;
 use crate::catalog::in_flight::{UnjudgedEdits, find_unjudged_edits};
 use crate::decisions::make_review_key;
 use crate::events::PeerEvent;
 use crate::message::sync::MAX_REQUESTED_COUNT;
 use crate::runtime::{Callback, Timer};
 use crate::store::{StoreError, Table, VersionKind, VersionSummary, visit_metadata};
+use crate::{Context, Instant};
 
 /// The time in which the ancestors and the reapplications of a new winner usually arrive.
 const CHECK_DELAY: Duration = Duration::from_secs(5);
 /// Limit on the ancestors that one check fetches. Beyond it, the edits go to review.
 const MAX_FETCHED_COUNT: usize = 4096;
+/// How long fetches are repeated while they all fail. It exceeds the lifetime of a silent link.
+const RETRY_DURATION: Duration = Duration::from_secs(60);
 const TIMER: Timer = Timer::Moderation(ModerationTimer::CheckAppliedEdits);
 
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub(super) struct AppliedEdits {
     /// Those of `videos` whose winner may not descend from [`TrackedVideo::checked_id`].
     unchecked_keys: BTreeSet<VideoKey>,
     is_checking: bool,
+    /// The first of the consecutive failed fetches.
+    failing_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -123,9 +127,13 @@ impl Moderation {
     /// Starts the check of the next video. One runs at a time.
     pub(super) fn check_applied_edits(&mut self, context: &mut Context) {
         let state = &mut self.applied_edits;
-        if state.is_checking || state.unchecked_keys.is_empty() {
+        if state.is_checking {
+            return;
+        } else if state.unchecked_keys.is_empty() {
+            state.failing_since = None;
             return;
         } else if !context.is_ready() || !context.catalog.is_accepting_writes() {
+            state.failing_since = None;
             return context.advance_timer(TIMER, CHECK_DELAY);
         }
         if let Some(key) = state.unchecked_keys.pop_first() {
@@ -183,8 +191,18 @@ impl Moderation {
             let Ok::<Vec<VerifiedEdit>, _>(versions) = result else {
                 return this.end_applied_check(context, key, true);
             };
-            if versions.iter().all(|edit| edit.id() != parent_id) {
-                return this.finish_applied_check(context, key, unjudged);
+            let failing_since = &mut this.applied_edits.failing_since;
+            let is_missing = versions.iter().all(|edit| edit.id() != parent_id);
+            if !is_missing || context.links.is_empty() {
+                *failing_since = None;
+            }
+            if is_missing {
+                return match context.now - *failing_since.get_or_insert(context.now)
+                    < RETRY_DURATION
+                {
+                    true => this.end_applied_check(context, key, true),
+                    false => this.finish_applied_check(context, key, unjudged),
+                };
             }
             let summarize = |edit| VersionSummary::from_edit(edit, VersionKind::History, 0);
             fetched.extend(versions.iter().map(summarize));

@@ -491,3 +491,20 @@ fn acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_rem
         "{result:?}"
     );
 }
+
+#[test]
+fn returning_holder_that_loses_its_links_offers_no_edit_on_which_the_winner_builds() {
+    let (mut simulation, _) = demote_below_a_successor(false);
+    simulation.stop(RIVAL);
+    simulation.stop(6);
+    for number in 0..80 {
+        set_title(&mut simulation, 4, &format!("Title {number}"));
+    }
+    simulation.start(6);
+    simulation.wait_until(seconds(60), "the catch-up", Simulation::is_converged);
+    simulation.partition(&[vec![6], (0..6).collect()]);
+    simulation.run_for(seconds(120));
+    simulation.heal();
+    simulation.run_for(seconds(900));
+    assert!(list_queue(&simulation, 0).is_empty());
+}
