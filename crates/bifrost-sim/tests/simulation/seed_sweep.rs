@@ -265,3 +265,8 @@ fn recovering_peer_has_the_generation_of_a_description_just_removed_in_seed_3237
 fn edit_keeps_its_fetched_parent_in_seed_6100203() {
     run_seed(6100203, &[]).unwrap();
 }
+
+#[test]
+fn member_without_an_edit_supplies_a_generation_in_seed_9107839() {
+    run_seed(9107839, &[]).unwrap();
+}

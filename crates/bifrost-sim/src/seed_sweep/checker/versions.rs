@@ -130,7 +130,15 @@ impl VersionChecker {
         }
         for (index, video, _, generation) in &update.generation_changes {
             let holders = self.generation_holders.entry((*video, *generation));
-            holders.or_default().insert(*index);
+            // A store logs no absence of a video of which it has no edit.
+            let has_absence = |peer: &usize| {
+                (simulation
+                    .get_store(*peer)
+                    .get_winner_version(video.compute_key()))
+                .is_ok_and(|version| version.rank.is_none() && version.generation == *generation)
+            };
+            let absence_holders = (0..simulation.count_peers()).filter(has_absence);
+            holders.or_default().extend(absence_holders.chain([*index]));
         }
         for &(index, video, ref previous, generation) in &update.generation_changes {
             let disk = &ledger.disks[index];
