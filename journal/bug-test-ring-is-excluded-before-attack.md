@@ -10,4 +10,8 @@ Its counters then showed that nearly every later message had no neighbor. The pe
 
 **Fix:** That ring is unchanged. A second ring of 30 identities sends spam beside it, with valid signatures, and so keeps its links until the attack is recognized. All assertions and timeouts are unchanged.
 
+That was only one cause, and the test failed again. Each submission waited for the previous one, so on a busy machine a ring sent 7 to 15 edits a second
+instead of 83, which is no attack. The submissions now overlap. With six copies of the test on two cores, the attack was then recognized within 25 s in 12 of 12 runs,
+against 1 of 12 before. With six copies on one core it still is not, because the ring loses its links.
+
 **Test:** The same test, under `taskset` on one core of a busy machine.

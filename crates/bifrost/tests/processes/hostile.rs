@@ -90,19 +90,23 @@ async fn start_guest_ring(cluster: &Cluster, behaviors: &[Behavior]) -> Result<A
     )?)?))
 }
 
-/// Sends spam until the task is aborted, or for at most 5 minutes.
+/// Sends spam until the task is aborted, or for at most 5 minutes. The submissions overlap, because
+/// each waits for a worker of the ring, which on a busy machine takes longer than `SPAM_INTERVAL`.
 fn start_spam(ring: Arc<Ring>) -> JoinHandle<()> {
-    tokio::spawn(async move {
-        let mut interval = tokio::time::interval(SPAM_INTERVAL);
-        for number in 0..25_000 {
-            interval.tick().await;
+    let (identity_count, start) = (ring.get_first_ids().len(), tokio::time::Instant::now());
+    let submit_edit = move |number: usize| {
+        let ring = ring.clone();
+        async move {
+            tokio::time::sleep_until(start + SPAM_INTERVAL * number as u32).await;
             let video =
                 make_video(FIRST_SPAMMED_VIDEO + number % (SEED_COUNT - FIRST_SPAMMED_VIDEO));
             let description = make_description(format!("Spam {number}"));
-            let index = number % ring.get_first_ids().len();
-            tokio::task::block_in_place(|| ring.submit_edit(index, &video, description)).unwrap();
+            let task = move || ring.submit_edit(number % identity_count, &video, description);
+            tokio::task::spawn_blocking(task).await.unwrap().unwrap();
         }
-    })
+    };
+    let numbers = futures_util::stream::iter(0..25_000);
+    tokio::spawn(numbers.for_each_concurrent(identity_count, submit_edit))
 }
 
 async fn wait_for_count(ring: &Ring, name: &str, min_count: u64) -> Result<()> {
