@@ -10,4 +10,6 @@
 More than one new stranger a minute with 1 to 10 MB can still use up the budget, and a partner then loses the bytes that expire before 10 MB wait. Without
 that limit, public swarms would displace the registrations at the relays.
 
-**Test.** `partners_are_identified_beside_a_swarm_outside_the_community`.
+A model that tested this fix found that a guest with thousands of strangers then used up the quota that all guests share at a relay. So a guest's exempt walks have a limit too.
+
+**Test.** `partners_are_identified_beside_a_swarm_outside_the_community` and `guest_starts_a_limited_number_of_walks_for_a_large_swarm`.

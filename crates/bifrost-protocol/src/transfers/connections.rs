@@ -194,6 +194,8 @@ pub(super) struct ConnectionTable {
     pub observed_addresses: BTreeMap<LinkId, SocketAddr>,
     /// Limits what a large swarm of strangers costs the relays.
     walk_budget: TokenBucket,
+    /// Limits the exempt walks of a guest, because guests share a small quota at each relay.
+    guest_walk_budget: TokenBucket,
 }
 
 impl Default for ConnectionTable {
@@ -202,6 +204,7 @@ impl Default for ConnectionTable {
             connections: BTreeMap::new(),
             observed_addresses: BTreeMap::new(),
             walk_budget: TokenBucket::new(1.0 / 60.0, 100.0),
+            guest_walk_budget: TokenBucket::new(0.1, 400.0),
         }
     }
 }
@@ -249,13 +252,14 @@ impl Transfers {
         connection.remaining_operation_count = MAX_OPERATION_COUNT;
         let identity = connection.binding.get_identity(now, HostIdentity::Partner);
         let is_retry = connection.walk_count > 0;
+        let is_member = context.roles.is_member(&context.peer_id());
         let is_exempt = connection.walk_count < EXEMPT_WALK_COUNT
             && listed.pending_bytes >= MIN_PENDING_BYTES[1];
         if identity == HostIdentity::Unknown
             && listed.pending_bytes >= MIN_PENDING_BYTES[usize::from(is_retry)]
             && connection.next_walk_at <= Some(now)
             && !context.links.is_empty()
-            && (is_exempt
+            && (is_exempt && (is_member || table.guest_walk_budget.try_take(now, 1.0))
                 || (!is_retry || table.walk_budget.get_tokens(now) > RESERVED_WALK_COUNT)
                     && table.walk_budget.try_take(now, 1.0))
         {

@@ -122,6 +122,24 @@ fn identify_loopback_host(fixture: &mut Fixture<Transfers>) -> HostIdentity {
     component.identify_partners(context, &connections, &[])[0]
 }
 
+#[test]
+fn guest_starts_a_limited_number_of_walks_for_a_large_swarm() {
+    let mut fixture = Fixture::new(GUEST, Transfers::default());
+    open_link(&mut fixture, MEMBER);
+    let connections = Vec::from_iter((0..2000).map(|index| TorrentConnection {
+        infohash: "ab".repeat(20),
+        remote_ip: std::net::Ipv4Addr::from_bits(0x7f01_0000 + index).into(),
+        local_ip: [127, 0, 0, 2].into(),
+        pending_bytes: 12_000_000,
+    }));
+    (fixture.component).identify_partners(&mut fixture.context, &connections, &[]);
+    let counters = Vec::from_iter(fixture.context.metrics.list_counters());
+    assert!(
+        counters.contains(&("report_walks", "rendezvous", 500)),
+        "{counters:?}"
+    );
+}
+
 fn open_link(fixture: &mut Fixture<Transfers>, key_seed: u8) -> LinkId {
     let link = fixture.add_link(key_seed);
     (fixture.component).handle_peer_event(&mut fixture.context, &PeerEvent::LinkOpened(link));
