@@ -6,6 +6,7 @@
 
 **Cause.** A new import started no examination, because it builds on the previous winner. After a rollback it does not.
 
-**Fix.** An import of a video that has had a revocation is examined, which gives the revoked row an entry.
+**Fix.** The scan of the imports after an undo also examines each video whose winner does not build on such a row. A first fix examined every import of a video
+that had had a revocation. A tester measured 4 ms a row for it, which also blocked the list of waiting edits.
 
 **Test.** `rolled_back_import_that_loses_to_a_later_import_is_a_conflict_after_the_undo`.

@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use bifrost_record::{Authority, PeerId, VideoKey};
+use bifrost_record::{Authority, PeerId, VerifiedEdit, VideoKey};
 
-use super::ancestry::MAX_ANCESTOR_COUNT;
-use super::table::Entry;
+use super::ancestry::{Ancestry, FetchedHistory, MAX_ANCESTOR_COUNT};
+use super::table::{Entry, read_examined_rank};
 use crate::store::{StoreError, StoreReader};
 
 /// Returns an unstored entry for each edit of `author` in the video `key` that has none.
@@ -36,4 +36,18 @@ pub(super) fn list_imported_edits(
     entries.dedup_by_key(|entry| entry.rank);
     entries.retain(|entry| Entry::read(reader, key, &entry.rank.id) == Ok(None));
     Ok(entries)
+}
+
+/// Returns whether `winner` can have outranked the imported `edit` during a revocation that is now
+/// undone. A later import does that without an examination, unless the video is tracked.
+pub(super) fn may_have_lost_while_revoked(
+    reader: &dyn StoreReader,
+    edit: &VerifiedEdit,
+    winner: &VerifiedEdit,
+) -> bool {
+    winner.generation() > 0
+        && read_examined_rank(reader, edit.key()) == Ok(None)
+        && Ancestry::new(reader, &FetchedHistory::default(), winner.into())
+            .find_common_ancestor(*edit.rank())
+            != Some(*edit.rank())
 }

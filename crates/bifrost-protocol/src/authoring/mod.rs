@@ -249,16 +249,15 @@ impl Authoring {
             );
         }
         // An import builds on the previous winner, so it affects only edits that have an entry.
-        // After a revocation it can also outrank a revoked import, which needs one for the undo.
-        let is_new_import =
-            self.imported_id.take() == Some(winner.id()) && winner.generation() == 0;
+        let is_new_import = self.imported_id.take() == Some(winner.id())
+            && winner.generation() == winner.signed_generation();
         if !context.is_ready() || !is_new_import && !self.schedule.has_capacity() {
             if !self.schedule.has_backlog() {
                 let after_position = previous_position;
                 (self.schedule).add_scan(Scan::Changes { after_position });
             }
         } else if checkpoint.has_imports && !is_new_import
-            || (!is_new_import || winner.parent().is_some())
+            || (!is_new_import || winner.parent().is_some() || winner.generation() > 0)
                 && read_examined_rank(&*context.reader, key) != Ok(None)
         {
             self.examine_own_edits(context, key);

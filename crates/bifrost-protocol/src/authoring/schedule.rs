@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bifrost_record::{EditId, PeerId, RoleTable, Validity, VideoKey};
 
 use super::ancestry::FetchedHistory;
-use super::imported_edits::list_imported_edits;
+use super::imported_edits::{list_imported_edits, may_have_lost_while_revoked};
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::resolved_conflicts::is_resolution_outdated;
 use super::table::{EditFilter, Entry, list_index, read_examined_rank};
@@ -121,11 +121,15 @@ impl Scan {
                     });
                 for key in keys {
                     for entry in list_imported_edits(reader, author, key)? {
-                        if matches!(reader.get_winner(key), Ok(Some(winner)) if *winner.rank() > entry.rank)
+                        if let Ok(Some(winner)) = reader.get_winner(key)
+                            && *winner.rank() > entry.rank
                             && let Ok(Some(edit)) = reader.get_edit(&entry.rank.id)
-                            && check_own_headers(roles, &edit) == Validity::Revoked
                         {
-                            page.revoked_imports.push(entry);
+                            if check_own_headers(roles, &edit) == Validity::Revoked {
+                                page.revoked_imports.push(entry);
+                            } else if may_have_lost_while_revoked(reader, &edit, &winner) {
+                                page.keys.push(key);
+                            }
                         }
                     }
                 }

@@ -157,7 +157,12 @@ fn rolled_back_import_that_loses_to_a_later_import_is_a_conflict_after_the_undo(
     let edit = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
     let id = roll_back_peer(&mut simulation, AUTHOR);
     simulation.run_for(seconds(600));
+    let examination_count = sum_counter(&simulation, "examinations", "started");
     import_title(&mut simulation, "Second");
+    assert_eq!(
+        sum_counter(&simulation, "examinations", "started"),
+        examination_count
+    );
     undo_rollback(&mut simulation, &id);
     assert_eq!(get_body(&simulation, 0).title, "Second");
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
