@@ -10,6 +10,8 @@ acknowledges nothing once 90% are filled, as the operators' guide says.
 **Fix:** At every scale, each member's edit must now be saved under the caps before the catalog is imported. The former check remains wherever the catalog takes under 8 MB.
 All edits must still be saved once the caps are removed.
 
-That last check still cannot pass at the default scale. The guest then makes about 770 edits that get no endorsement, and its total of 512 KiB at each custodian holds about 580 of them.
+That last check then failed at the default scale. The guest makes about 770 edits that get no endorsement, and its total of 512 KiB at each custodian holds about 580 of them.
+It also showed [a bug](bug-endorsed-edit-stays-queued-after-restart.md). Excusing the edits for which no custodian has room did not suffice: in one run of three, five custodians instead
+refused the guest's edits at about the rate of an attack. So that excuse is gone again, and the scenario makes the guest a member when it removes the caps. Every edit must then be saved.
 
-**Test:** `bifrost-testbed stress caps --scale-percent 50`.
+**Test:** `bifrost-testbed stress caps`, which passed in its one run since.

@@ -15,12 +15,6 @@ use crate::check::{Finding, audit_changes};
 use crate::client::{Method, StatusCode};
 use crate::cluster::setup::SETUP_CONCURRENCY;
 
-/// A custodian counts as full from this much of its 512 KiB for one guest's unendorsed edits. It also
-/// charges those that were endorsed later, or whose acknowledgement the author did not need.
-const MIN_FULL_CUSTODY_BYTES: usize = 384 << 10;
-/// A lower bound on what a custodian charges for an edit besides its synopsis.
-const MIN_EDIT_OVERHEAD_BYTES: usize = 600;
-
 impl Stress {
     pub(super) async fn require_convergence(&self) {
         self.require_success(OWNER, "not_converged", || async {
@@ -32,26 +26,17 @@ impl Stress {
         .await;
     }
 
-    /// Requires that each queued edit is saved, unless its author is blocked or has lost its disk, or
-    /// it is a guest's unendorsed edit for which fewer than 3 custodians have room.
+    /// Requires that each queued edit is saved, unless its author is blocked or has lost its disk.
     pub(super) async fn require_saved_edits(&self) {
         self.require_success(OWNER, "never_saved", || async {
             let queued_edits = self.list_queued_edits();
             for (edit_id, &(peer, sent_us)) in &queued_edits {
-                let role = self.cluster.get_client(peer)?.get_status().await?.role;
-                if role == "blocked" {
+                if self.cluster.get_client(peer)?.get_status().await?.role == "blocked" {
                     continue;
                 }
                 let status = self
                     .get_document(peer, &format!("/v1/edits/{edit_id}?local=true"))
                     .await?;
-                if role == "guest"
-                    && status["state"] != "saved"
-                    && status["endorser"].is_null()
-                    && self.count_possible_custodians(peer, &status).await? < 3
-                {
-                    continue;
-                }
                 let count = queued_edits.len();
                 ensure!(
                     status["state"] == "saved",
@@ -62,32 +47,6 @@ impl Stress {
             Ok(())
         })
         .await;
-    }
-
-    /// Counts the peers that have acknowledged the unendorsed edit of `guest` with `status`, or have room for it.
-    async fn count_possible_custodians(&self, guest: usize, status: &Value) -> Result<usize> {
-        let list_custodians = |status: &Value| {
-            let ids = status["acknowledged_by"].as_array().into_iter().flatten();
-            Vec::from_iter(ids.filter_map(|id| self.cluster.find_peer(id.as_str()?)))
-        };
-        let mut charged_bytes = BTreeMap::<usize, usize>::new();
-        let mut query = Some(String::new());
-        while let Some(text) = query {
-            let page = (self.get_document(guest, &format!("/v1/edits?limit=100{text}"))).await?;
-            let edits = page["edits"].as_array().into_iter().flatten();
-            for edit in edits.filter(|edit| edit["endorser"].is_null()) {
-                let byte_count = get_string(edit, "synopsis").len() + MIN_EDIT_OVERHEAD_BYTES;
-                for peer in list_custodians(edit) {
-                    *charged_bytes.entry(peer).or_default() += byte_count;
-                }
-            }
-            query = (page["next_cursor"].as_str()).map(|cursor| format!("&cursor={cursor}"));
-        }
-        let custodians = list_custodians(status);
-        let has_room = |peer: &usize| charged_bytes.get(peer) < Some(&MIN_FULL_CUSTODY_BYTES);
-        let other_peers =
-            (self.list_peers()).filter(|peer| *peer != guest && !custodians.contains(peer));
-        Ok(custodians.len() + other_peers.filter(has_room).count())
     }
 
     /// Returns the author and the submission time by edit id.

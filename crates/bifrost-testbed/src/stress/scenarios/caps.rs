@@ -78,7 +78,14 @@ impl Stress {
                 self.require_first_edit_saved(peer, capped_since_us).await?;
             }
         }
-        // Custodians refuse edits beyond their share of the limit. Without it, all must become saved.
+        // Custodians refuse edits beyond their share of the limit, and a guest's beyond its total and
+        // rate, which this workload exceeds. Without those limits, all must become saved.
+        for peer in self.list_peers() {
+            if self.cluster.get_specs()[peer].role == Role::Guest {
+                let peer_id = self.cluster.get_peer_id(peer).to_string();
+                (self.cluster.get_client(OWNER)?.set_role(&peer_id, "member")).await?;
+            }
+        }
         for peer in self.list_peers() {
             std::fs::remove_file(self.cluster.get_data_directory(peer).join("config.toml"))?;
             self.kill_and_start_peer(peer).await?;
