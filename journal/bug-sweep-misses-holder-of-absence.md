@@ -7,6 +7,6 @@
 **Cause.** The checker. The owner had taken that generation from a member's list of absences. The member had no edit of the video, and the simulated store logs
 no absence without one, so the checker did not know it as a holder.
 
-**Fix.** The checker also counts the peers that have that generation without a winner. The product is unchanged.
+**Fix.** The checker also counts the peers that have that generation without a winner, if it has passed the check at some peer before. The product is unchanged.
 
 **Test.** `member_without_an_edit_supplies_a_generation_in_seed_9107839`.

@@ -128,17 +128,24 @@ impl VersionChecker {
                 }
             }
         }
+        // A store logs no absence of a video of which it has no edit. Such an absence is unchecked, so it
+        // counts only for a generation that has passed this check before.
+        for (_, video, _, generation) in &update.generation_changes {
+            let has_absence = |peer: &usize| {
+                let version = simulation
+                    .get_store(*peer)
+                    .get_winner_version(video.compute_key());
+                version.is_ok_and(|version| {
+                    version.rank.is_none() && version.generation == *generation
+                })
+            };
+            if let Some(holders) = self.generation_holders.get_mut(&(*video, *generation)) {
+                holders.extend((0..simulation.count_peers()).filter(has_absence));
+            }
+        }
         for (index, video, _, generation) in &update.generation_changes {
             let holders = self.generation_holders.entry((*video, *generation));
-            // A store logs no absence of a video of which it has no edit.
-            let has_absence = |peer: &usize| {
-                (simulation
-                    .get_store(*peer)
-                    .get_winner_version(video.compute_key()))
-                .is_ok_and(|version| version.rank.is_none() && version.generation == *generation)
-            };
-            let absence_holders = (0..simulation.count_peers()).filter(has_absence);
-            holders.or_default().extend(absence_holders.chain([*index]));
+            holders.or_default().insert(*index);
         }
         for &(index, video, ref previous, generation) in &update.generation_changes {
             let disk = &ledger.disks[index];
