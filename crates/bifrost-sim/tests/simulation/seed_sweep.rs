@@ -270,3 +270,9 @@ fn edit_keeps_its_fetched_parent_in_seed_6100203() {
 fn member_without_an_edit_supplies_a_generation_in_seed_9107839() {
     run_seed(9107839, &[]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: OutcomeIsTrue")]
+fn edit_has_an_outcome_after_a_crash_in_seed_9109738() {
+    run_seed(9109738, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}

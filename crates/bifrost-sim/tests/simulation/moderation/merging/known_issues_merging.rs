@@ -1,5 +1,6 @@
 //! Open bugs of the merge and of outcomes. Each test fails once its bug is fixed.
 
+use super::resolutions::{resolve_conflict, start_with_title};
 use super::*;
 
 const AUTHOR: usize = 2;
@@ -25,5 +26,50 @@ fn offline_dismissal_outlasts_a_disk_loss() {
     assert!(
         ids.is_empty(),
         "known issue: a disk loss undoes an offline dismissal"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resolution has a word of a deleted sentence")]
+fn resolution_omits_a_word_whose_sentence_its_author_deleted() {
+    let base = "Trains leave early. Snow falls all night long. Music plays softly.";
+    let mut simulation = start_with_title(base);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = base.replace("night", "mistaken");
+        body.synopsis += " Left.";
+    });
+    let shortened = base.replace("Snow falls all night long. ", "");
+    let deletion = set_title(&mut simulation, AUTHOR, &shortened);
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &deletion), Outcome::Conflict);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    assert!(
+        !resolution.merge.body.title.contains("mistaken")
+            || !resolution.ambiguous_fields.is_empty(),
+        "known issue: a resolution has a word of a deleted sentence"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a corrected restoration undoes an equal deletion")]
+fn corrected_restoration_keeps_the_winners_equal_deletion() {
+    let base = "Trains leave early. Snow falls all night long. Music plays softly.";
+    let shortened = base.replace("Trains leave early. ", "");
+    let mut simulation = start_with_title(base);
+    set_title(&mut simulation, AUTHOR, &shortened.replace("long", "there"));
+    simulation.stop(AUTHOR);
+    set_title(&mut simulation, 3, base);
+    set_title(&mut simulation, 3, &base.replace("early", "late"));
+    set_title(&mut simulation, 6, &shortened);
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert!(
+        !get_body(&simulation, 0)
+            .title
+            .contains("Trains leave late."),
+        "known issue: a corrected restoration undoes an equal deletion"
     );
 }

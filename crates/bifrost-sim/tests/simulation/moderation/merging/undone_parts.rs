@@ -217,3 +217,39 @@ fn reapplication_has_the_parts_that_a_successor_restored_with_a_correction() {
     assert!(body.title.contains("Norway"), "{}", body.title);
     assert_eq!(body.tags, edit.body.tags);
 }
+
+#[test]
+fn edit_that_makes_an_undone_addition_again_stays_listed() {
+    let (base, own) = (
+        "Old film. Trains leave.",
+        "Old film. Snow falls. Trains leave.",
+    );
+    let mut simulation = start_with_title(base);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = own.into();
+        body.synopsis += " Left.";
+    });
+    set_title(&mut simulation, AUTHOR, base);
+    simulation.stop(AUTHOR);
+    let repetition = change_body(&mut simulation, READER, |body| {
+        body.title = own.into();
+        body.synopsis += " Again.";
+    });
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let body = resolution.merge.body.clone();
+    let request = EditRequest {
+        resolved_conflicts: reader.list_resolved_conflicts(&edit, Some(&resolution), &body),
+        ..EditRequest::new(make_video(0), body.into())
+    };
+    (simulation.call(AUTHOR, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(120));
+    assert!(
+        get_body(&simulation, 0).title == own
+            || get_outcome(&simulation, &repetition) == Outcome::Conflict
+    );
+}
