@@ -54,22 +54,24 @@ fn resolution_omits_a_word_whose_sentence_its_author_deleted() {
 #[test]
 #[should_panic(expected = "known issue: a corrected restoration undoes an equal deletion")]
 fn corrected_restoration_keeps_the_winners_equal_deletion() {
-    let base = "Trains leave early. Snow falls all night long. Music plays softly.";
-    let shortened = base.replace("Trains leave early. ", "");
+    let base = "O1 o2 o3. O4 o5 o6 o7 o8. O9 o10 o11. O12 o13 o14 o15.";
+    let first = base.replace("O9 o10 o11. ", "");
     let mut simulation = start_with_title(base);
-    set_title(&mut simulation, AUTHOR, &shortened.replace("long", "there"));
+    change_body(&mut simulation, AUTHOR, |body| {
+        body.title.clone_from(&first);
+        body.synopsis += " Left.";
+    });
+    set_title(&mut simulation, AUTHOR, "O4 o5 o6 o7 a1. O12 o13 o14 o15.");
     simulation.stop(AUTHOR);
-    set_title(&mut simulation, 3, base);
-    set_title(&mut simulation, 3, &base.replace("early", "late"));
-    set_title(&mut simulation, 6, &shortened);
-    extend_branch(&mut simulation, 6, 3);
+    set_title(&mut simulation, 3, &first);
+    set_title(&mut simulation, 3, &first.replace("o3", "b1"));
+    set_title(&mut simulation, 6, &base.replace("O1 o2 o3. ", ""));
+    extend_branch(&mut simulation, 6, 4);
     heal_partition(&mut simulation);
     simulation.start(AUTHOR);
     simulation.run_for(seconds(120));
     assert!(
-        !get_body(&simulation, 0)
-            .title
-            .contains("Trains leave late."),
+        !get_body(&simulation, 0).title.contains("O1 o2"),
         "known issue: a corrected restoration undoes an equal deletion"
     );
 }
