@@ -16,3 +16,6 @@ A model that tested this showed that it missed an edit that was reapplied togeth
 
 **Test.** `acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed`,
 `acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_removed`.
+
+**What remains.** Such an edit is still listed, and the refusal after 4,096 versions says that no peer has them. I tried no fix for either. Expected to fail:
+`revoked_ancestor_of_the_winner_is_not_listed_for_review`, `revoked_edit_is_accepted_after_4200_concurrent_versions`.

@@ -13,3 +13,7 @@ My first version signed a `close` for each. A model that tested it showed that t
 and ended with a second rollback.
 
 **Test.** `restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant`.
+
+**What remains.** An undo ends the mark before the reinstated grants arrive, about 0.3 s later on loopback, and a key that redeems in between is admitted. The list of invites shows a
+marked one as unused. A model that tested the fix found both, too late for a change. Expected to fail: `restored_issuer_admits_no_second_key_just_after_the_undo_of_its_rollback`,
+`issuer_admits_no_second_key_after_a_rollback_and_an_undetected_restore`.

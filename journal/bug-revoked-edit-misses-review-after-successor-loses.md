@@ -12,4 +12,7 @@ offer ends because a successor has arrived. A new winner that is a child of that
 A pull brings only winners, so they first fetch the missing ancestors; otherwise every holder that was offline would offer the edit. If no peer has those
 ancestors for a minute, the edit goes to review; a model that tested my first version showed that a single attempt fails if the links are lost just then. Cost: one small write for each new winner of such a video, and one history request after an absence; neither was timed.
 
-**Test.** `demoted_members_edit_reaches_review_once_its_successor_is_outranked`, `returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds`.
+At first, each successful fetch restarted that minute. A model that tested it showed that a partly reachable history was then retried forever, and kept the other videos waiting.
+
+**Test.** `demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_reachable`,
+ `demoted_members_edit_reaches_review_once_its_successor_is_outranked`, `returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds`.

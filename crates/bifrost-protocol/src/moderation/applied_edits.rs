@@ -23,7 +23,7 @@ use crate::{Context, Instant};
 const CHECK_DELAY: Duration = Duration::from_secs(5);
 /// Limit on the ancestors that one check fetches. Beyond it, the edits go to review.
 const MAX_FETCHED_COUNT: usize = 4096;
-/// How long fetches are repeated while they all fail. It exceeds the lifetime of a silent link.
+/// How long failed fetches are repeated, for all videos together. It exceeds the lifetime of a silent link.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
 const TIMER: Timer = Timer::Moderation(ModerationTimer::CheckAppliedEdits);
 
@@ -33,7 +33,7 @@ pub(super) struct AppliedEdits {
     /// Those of `videos` whose winner may not descend from [`TrackedVideo::checked_id`].
     unchecked_keys: BTreeSet<VideoKey>,
     is_checking: bool,
-    /// The first of the consecutive failed fetches.
+    /// The first failed fetch since this peer last had no video to check, or no link.
     failing_since: Option<Instant>,
 }
 
@@ -193,7 +193,8 @@ impl Moderation {
             };
             let failing_since = &mut this.applied_edits.failing_since;
             let is_missing = versions.iter().all(|edit| edit.id() != parent_id);
-            if !is_missing || context.links.is_empty() {
+            // A success resets nothing, because each retry fetches the reachable ancestors again.
+            if context.links.is_empty() {
                 *failing_since = None;
             }
             if is_missing {

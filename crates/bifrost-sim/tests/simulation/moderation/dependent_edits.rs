@@ -413,8 +413,9 @@ fn returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds() {
     assert!(list_queue(&simulation, 0).is_empty());
 }
 
-#[test]
-fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed() {
+/// Blocks member 2 while its tag and its next edit are in flight. Member 3 has removed that tag. Returns
+/// these three edits, after the start of peer 4, which holds only the first.
+pub(super) fn block_below_a_removal() -> (Simulation, [VerifiedEdit; 3]) {
     let mut simulation = start_with_one_video(14);
     isolate_owner(&mut simulation);
     simulation.stop(MODERATOR);
@@ -428,6 +429,12 @@ fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_rem
     simulation.heal();
     simulation.wait_until_shown(seconds(300), &removal);
     simulation.start(4);
+    (simulation, [addition, parent, removal])
+}
+
+#[test]
+fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed() {
+    let (mut simulation, [addition, parent, removal]) = block_below_a_removal();
     wait_until_queued(&mut simulation, seconds(600), &[0], &[&addition]);
     let gap = simulation.get_peer(0).find_acceptance_gap(&addition, &[]);
     assert_eq!(gap, Some((*removal.rank(), parent.id())));
@@ -507,4 +514,27 @@ fn returning_holder_that_loses_its_links_offers_no_edit_on_which_the_winner_buil
     simulation.heal();
     simulation.run_for(seconds(900));
     assert!(list_queue(&simulation, 0).is_empty());
+}
+
+#[test]
+fn demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_reachable() {
+    use bifrost_protocol::message::Message;
+
+    let (mut simulation, edit) = demote_below_a_successor(false);
+    // Peer 6 pulls only the rival's last edit, and builds on it.
+    simulation.set_filter(|_, message| !matches!(message, Message::Custody(_)));
+    simulation.partition(&[vec![RIVAL, 6], vec![0, 2, 3, 4, 5]]);
+    simulation.wait_until(seconds(300), "the rival's edit", |simulation| {
+        get_title(simulation, 6, 0) == "Third"
+    });
+    simulation.stop(RIVAL);
+    set_title(&mut simulation, 6, "Fourth");
+    // The offers of peer 6 are dropped, because it needs no fetch for the first parent.
+    simulation.set_filter(|envelope, message| match message {
+        Message::Custody(_) => false,
+        Message::Routing(_) => envelope.source != 6,
+        _ => true,
+    });
+    simulation.heal();
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
 }

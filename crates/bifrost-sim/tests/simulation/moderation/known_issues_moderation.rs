@@ -1,6 +1,14 @@
 //! Tests of the moderation bugs that are still open. Each is expected to fail.
 
+use bifrost_protocol::authority::AuthorityMessage;
+use bifrost_protocol::message::Message;
+
+use super::decisions::decide_review;
+use super::dependent_edits::block_below_a_removal;
+use super::merging::add_tag;
 use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
+use super::replication::redeem_after_restore;
+use super::review::{list_queue, wait_until_queued};
 use super::rollback_period::roll_back_unreceived_edit;
 use super::supplements::{roll_back_unreceived_endorsement, start_absent_peers};
 use super::unblocks::{edit_before_the_date_of_a_suspended_unblock, unblock_on_both_sides};
@@ -60,5 +68,82 @@ fn undo_of_a_moderators_rollback_keeps_an_edit_after_an_unblock_that_is_dated_a_
         edit_before_the_date_of_a_suspended_unblock(86_400_000, false),
         "Honest",
         "known issue: an undo revokes an edit that is dated hours before an unblock"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an ancestor of the winner is listed for review")]
+fn revoked_ancestor_of_the_winner_is_not_listed_for_review() {
+    let (mut simulation, _) = block_below_a_removal();
+    simulation.run_for(seconds(600));
+    assert!(
+        list_queue(&simulation, 0).is_empty(),
+        "known issue: an ancestor of the winner is listed for review"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an acceptance examines at most 4,096 versions")]
+fn revoked_edit_is_accepted_after_4200_concurrent_versions() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 5).with_catalog(1));
+    simulation.partition(&[vec![0], (1..5).collect()]);
+    let edit = add_tag(&mut simulation, 2, "noir");
+    (simulation.call(0, |peer| peer.set_role(edit.author(), Role::Blocked))).unwrap();
+    simulation.heal();
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
+    simulation.partition(&[vec![0], (1..5).collect()]);
+    for number in 0..4200 {
+        let change = Change::from(bifrost_record::Body {
+            title: format!("Title {number}"),
+            ..simulation.get_shown(0, edit.video()).unwrap().body.clone()
+        });
+        let request = EditRequest::new(edit.video(), change);
+        simulation
+            .call(0, |peer| peer.submit_edit(request))
+            .unwrap();
+        simulation.run_for(Duration::from_millis(1));
+    }
+    let error = decide_review(&mut simulation, 0, &edit, true).err();
+    assert!(
+        !error
+            .as_ref()
+            .is_some_and(|error| error.to_string().contains("no reachable peer")),
+        "known issue: an acceptance examines at most 4,096 versions"
+    );
+    assert!(error.is_none(), "{error:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an undetected restore reopens a rolled-back invite")]
+fn issuer_admits_no_second_key_after_a_rollback_and_an_undetected_restore() {
+    assert_eq!(
+        redeem_after_restore(1, false, false, |_, _, _| {}),
+        Role::Guest,
+        "known issue: an undetected restore reopens a rolled-back invite"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an undo reopens an invite before its grants return")]
+fn restored_issuer_admits_no_second_key_just_after_the_undo_of_its_rollback() {
+    let role = redeem_after_restore(1, false, true, |simulation, id, is_restored| {
+        if is_restored {
+            // This delays the reinstated grant.
+            simulation.set_filter(|envelope, message| {
+                envelope.destination != 1
+                    || !matches!(
+                        message,
+                        Message::Authority(
+                            AuthorityMessage::PulledRecords(_) | AuthorityMessage::Announce(_)
+                        )
+                    )
+            });
+            (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+        }
+    });
+    assert_eq!(
+        role,
+        Role::Guest,
+        "known issue: an undo reopens an invite before its grants return"
     );
 }

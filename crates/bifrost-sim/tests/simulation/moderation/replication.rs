@@ -292,9 +292,10 @@ fn returning_peer_gets_9000_governing_records() {
 
 /// Returns the role of a key that redeems an invite with `uses` after a first key, the rollback of
 /// the issuer, and its restore. `command` runs with the rollback's id before the restore, and again after it.
-fn redeem_after_restore(
+pub(super) fn redeem_after_restore(
     uses: u32,
     is_blocking: bool,
+    is_detected: bool,
     command: fn(&mut Simulation, bifrost_record::RecordId, bool),
 ) -> Role {
     use super::invites::{create_invite, join_with_ticket, start_without_newcomers};
@@ -313,7 +314,9 @@ fn redeem_after_restore(
     command(&mut simulation, id, false);
     simulation.run_for(seconds(10));
     simulation.restore(1, &backup);
-    simulation.configure(1, |config, _| config.sync.disk_marker = Some(200));
+    simulation.configure(1, |config, _| {
+        config.sync.disk_marker = Some(100 + 100 * u64::from(is_detected))
+    });
     simulation.start(1);
     simulation.wait_until_ready();
     command(&mut simulation, id, true);
@@ -328,15 +331,18 @@ fn redeem_after_restore(
 
 #[test]
 fn restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant() {
-    assert_eq!(redeem_after_restore(1, false, |_, _, _| {}), Role::Guest);
-    let role = redeem_after_restore(1, true, |simulation, _, is_restored| {
+    assert_eq!(
+        redeem_after_restore(1, false, true, |_, _, _| {}),
+        Role::Guest
+    );
+    let role = redeem_after_restore(1, true, true, |simulation, _, is_restored| {
         if is_restored {
             let target = get_target(simulation, 1);
             (simulation.call(0, |peer| peer.unblock_target(target, ""))).unwrap();
         }
     });
     assert_eq!(role, Role::Guest, "after an unblock");
-    let role = redeem_after_restore(1, false, |simulation, _, is_restored| {
+    let role = redeem_after_restore(1, false, true, |simulation, _, is_restored| {
         if is_restored {
             roll_back_key(simulation, 1, false);
         }
@@ -346,7 +352,7 @@ fn restored_issuer_admits_no_second_key_after_the_rollback_of_a_grant() {
 
 #[test]
 fn restored_issuer_keeps_the_remaining_use_of_an_invite_after_the_undo_of_its_rollback() {
-    let role = redeem_after_restore(2, false, |simulation, id, is_restored| {
+    let role = redeem_after_restore(2, false, true, |simulation, id, is_restored| {
         if !is_restored {
             (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
         }
