@@ -12,6 +12,7 @@ All edits must still be saved once the caps are removed.
 
 That last check then failed at the default scale. The guest makes about 770 edits that get no endorsement, and its total of 512 KiB at each custodian holds about 580 of them.
 It also showed [a bug](bug-endorsed-edit-stays-queued-after-restart.md). Excusing the edits for which no custodian has room did not suffice: in one run of three, five custodians instead
-refused the guest's edits at about the rate of an attack. So that excuse is gone again, and the scenario makes the guest a member when it removes the caps. Every edit must then be saved.
+refused the guest's edits at about the rate of an attack. So that excuse is gone again, and once the caps are removed, the scenario requires that the guest's
+endorsed edits are saved. It then makes the guest a member, and requires that of every edit.
 
 **Test:** `bifrost-testbed stress caps`, which passed in its one run since.

@@ -78,19 +78,39 @@ impl Stress {
                 self.require_first_edit_saved(peer, capped_since_us).await?;
             }
         }
-        // Custodians refuse edits beyond their share of the limit, and a guest's beyond its total and
-        // rate, which this workload exceeds. Without those limits, all must become saved.
-        for peer in self.list_peers() {
-            if self.cluster.get_specs()[peer].role == Role::Guest {
-                let peer_id = self.cluster.get_peer_id(peer).to_string();
-                (self.cluster.get_client(OWNER)?.set_role(&peer_id, "member")).await?;
-            }
-        }
+        // Custodians refuse edits beyond their share of the limit. Without it, all must become saved.
         for peer in self.list_peers() {
             std::fs::remove_file(self.cluster.get_data_directory(peer).join("config.toml"))?;
             self.kill_and_start_peer(peer).await?;
         }
+        // A guest's unendorsed edits exceed its total and rate, so they are saved only once it is a member.
+        for peer in self.list_peers() {
+            if self.cluster.get_specs()[peer].role == Role::Guest {
+                self.require_endorsed_edits_saved(peer).await;
+                let peer_id = self.cluster.get_peer_id(peer).to_string();
+                (self.cluster.get_client(OWNER)?.set_role(&peer_id, "member")).await?;
+            }
+        }
         Ok(())
+    }
+
+    async fn require_endorsed_edits_saved(&self, guest: usize) {
+        self.require_success(guest, "never_saved", || async {
+            let mut query = Some(String::new());
+            while let Some(text) = query {
+                let page =
+                    (self.get_document(guest, &format!("/v1/edits?limit=100{text}"))).await?;
+                for edit in page["edits"].as_array().context("no edits in the page")? {
+                    ensure!(
+                        edit["endorser"].is_null() || edit["state"] == "saved",
+                        "{edit}"
+                    );
+                }
+                query = (page["next_cursor"].as_str()).map(|cursor| format!("&cursor={cursor}"));
+            }
+            Ok(())
+        })
+        .await;
     }
 
     fn write_caps(&self, peer: usize) -> Result<()> {
