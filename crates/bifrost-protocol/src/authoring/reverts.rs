@@ -7,8 +7,8 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use bifrost_record::{
-    Body, EditId, Field, VerifiedEdit, is_change_included, is_change_redundant, merge_bodies,
-    remove_undone_changes,
+    Body, EditId, Field, VerifiedEdit, is_addition_removed, is_change_included,
+    is_change_redundant, merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
@@ -201,8 +201,10 @@ pub(super) fn list_wrongly_reverted_fields(
     fields.retain(|field| {
         let [base, reverted, other] =
             [base, &reverted, without_lost_changes].map(|body| extract_field(body, *field));
+        // A conflict at another position does not excuse restoring words that `other` lacks.
         !is_change_redundant(&base, &reverted, &other)
-            && merge_bodies(&base, &reverted, &other).conflicts.is_empty()
+            && (merge_bodies(&base, &reverted, &other).conflicts.is_empty()
+                || is_addition_removed(&base, &reverted, &reverted, &other))
     });
     fields
 }
