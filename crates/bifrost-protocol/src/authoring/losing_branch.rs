@@ -190,7 +190,15 @@ impl LosingBranch {
                             .all(|body| is_addition_removed(before, body, &current, &result))
                     })
             };
-            if is_ambiguous || tips.iter().any(is_overridden) {
+            // A successor that only deleted text has no words that could replace the added ones.
+            let has_deleted_addition = |tip: &Body| {
+                is_addition_removed(&current, &own, &result, tip)
+                    && is_addition_removed(&base, &own, &result, tip)
+                    && !is_addition_removed(&own, tip, tip, &Body::default())
+            };
+            if is_ambiguous
+                || (tips.iter()).any(|tip| is_overridden(tip) || has_deleted_addition(tip))
+            {
                 resolution.add_ambiguous_field(field);
             }
             copy_field(field, &result, &mut resolution.merge.body);
