@@ -582,8 +582,16 @@ impl Examiner<'_> {
             return true;
         };
         let mut reapplications = ancestry.list_ancestors(Some(rank));
-        // The author of an accepted edit that outranks the witness has seen the change.
-        let is_above_witness = |accepted: Node| matches!(own.entry.state, State::Applied { witness, .. } if accepted.rank > witness);
+        // The author of an accepted edit that builds on the witness has seen the change.
+        let seen_ids = match own.entry.state {
+            State::Applied { witness, .. } => {
+                let versions = ancestry.list_ancestors(Some(witness)).into_iter();
+                Vec::from_iter(versions.map(|node| node.rank.id).chain([witness.id]))
+            }
+            _ => Vec::new(),
+        };
+        let is_above_witness =
+            |accepted: Node| accepted.parent.is_some_and(|id| seen_ids.contains(&id));
         reapplications.retain(|node| {
             node.original.is_some()
                 || (node.accepted_id)
@@ -709,9 +717,9 @@ impl Examiner<'_> {
                 })
             });
         }
-        // The author of an edit that builds on the change, or outranks its merge, has seen it.
+        // The author of an edit that builds on the change or on its merge has seen it.
         let mut successor_ids = own.entry.reapplications.clone();
-        successor_ids.push(own.edit.id());
+        successor_ids.extend([own.edit.id(), witness.id]);
         for id in merges.iter().filter_map(Node::get_merged_id) {
             let merged = ancestry.read_merged_node(&id);
             let Some(merged) = merged else {
@@ -720,9 +728,6 @@ impl Examiner<'_> {
                     false => Err(ExaminationError::MissingBase(id)),
                 };
             };
-            if merged.rank > witness {
-                continue;
-            }
             let branch = ancestry.list_branch_changes(merged, Some(own.entry.rank));
             let first = branch.last().unwrap_or(&merged);
             match first.parent {

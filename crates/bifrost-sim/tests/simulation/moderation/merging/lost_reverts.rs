@@ -232,3 +232,23 @@ fn removal_whose_repetition_is_rejected_reads_as_rejected() {
     simulation.run_for(seconds(60));
     assert_eq!(get_outcome(&simulation, &removal), Outcome::Rejected);
 }
+
+#[test]
+fn removal_outlasts_the_acceptance_of_a_long_offline_branch() {
+    let mut simulation = start_partition(35);
+    add_tag(&mut simulation, 2, "oscar");
+    simulation.partition(&[vec![2], vec![0, 3, 4, 5], RIGHT.to_vec()]);
+    for index in 0..5 {
+        set_title(&mut simulation, 2, &format!("Later{index}"));
+    }
+    simulation.stop(2);
+    let removal = change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    extend_branch(&mut simulation, 1, 1);
+    simulation.start(2);
+    simulation.run_for(seconds(60));
+    accept_queued_edits(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).title, "Later4");
+    assert_removal_is_accounted_for(&simulation, &removal);
+}
