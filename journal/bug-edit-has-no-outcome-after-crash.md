@@ -4,7 +4,8 @@
 
 **Symptom.** A peer was killed 0.2 s after it had signed an edit on a version that had just arrived. The outcome of that edit stayed null.
 
-**Cause.** Not traced. The crash probably lost the parent, which a peer does not request again once the edit counts as applied.
+**Cause.** The crash lost the parent. The peer's requests for history were exhausted without it. The edit then counted as applied, and a peer does not request
+the parent of an applied edit again.
 
 **Fix.** None was tried.
 

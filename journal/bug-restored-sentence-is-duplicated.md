@@ -12,6 +12,8 @@ keeps the winner's sentence, or asks for the field. A first attempt tested for t
 The random edits then showed a resolution that duplicated an added sentence, which the winner had in a changed form. A resolution now asks for a field in which it
 would repeat four consecutive words. A reapplication does not test that, because two independent additions can share a phrase.
 A tester found that a restoration with a further sentence is no exact undo. Repeating a pair of words that a lost ancestor removed is now a conflict too.
+Another tester showed that any addition can share "of the", so the edit must have most of the removed pairs.
 
 **Test.** `restoration_of_a_lost_deletion_duplicates_no_sentence`, `resolution_of_a_restoration_duplicates_no_sentence`,
-`resolution_duplicates_no_sentence_that_the_winner_has_in_another_form`.
+`resolution_duplicates_no_sentence_that_the_winner_has_in_another_form`,
+`addition_that_shares_two_words_with_a_lost_deletion_is_reapplied`.

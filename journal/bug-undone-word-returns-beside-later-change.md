@@ -12,7 +12,9 @@ instead of an undo. A second cause: the merge after a rollback searched only the
 and the edit is a conflict if one is missing.
 A tester found that the first version dropped a whole edit that was reverted and restored with one corrected word. Now each text field is decided
 alone, and one word that returns counts as made again.
+Another tester showed that one word such as "It" returns by chance, so most of the words, and at least two, must return.
 
 **Test.** `rollback_of_a_successor_repeats_no_word_that_was_undone_beside_a_later_change`, `reapplication_omits_a_word_that_was_undone_beside_a_later_change`,
 `late_rollback_of_a_successor_repeats_no_part_that_another_one_undid`,
-`reapplication_has_the_parts_that_a_successor_restored_with_a_correction`.
+`reapplication_has_the_parts_that_a_successor_restored_with_a_correction`,
+`removed_sentence_stays_out_if_a_later_one_shares_a_word`.

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
     Body, EditId, EditKind, Field, MAX_COMPARED_VERSION_COUNT, RoleTable, Target, Validity,
-    VerifiedEdit, is_addition_removed, is_change_included, is_change_redundant, merge_bodies,
-    remove_undone_changes,
+    VerifiedEdit, is_change_included, is_change_redundant, merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::Node;
@@ -81,11 +80,10 @@ fn remove_undone_parts(base: &Body, own: Body, branch: &[&Body]) -> Body {
         let texts = Vec::from_iter(branch.iter().map(|body| extract_field(body, field)));
         for (index, text) in texts.iter().enumerate().skip(1) {
             let remainder = remove_undone_changes(&base, &own, text);
-            // One added or removed word suffices, because the others can be corrected.
+            // A restoration can also correct some of the words.
             let is_made_again = |later: &Body| {
                 is_change_included(&remainder, &own, later)
-                    || is_addition_removed(&remainder, &own, later, text)
-                    || is_addition_removed(&own, &remainder, text, later)
+                    || later.has_most_of_change(&remainder, &own)
             };
             if !branch[index].deleted && !texts[..index].iter().any(is_made_again) {
                 own = remainder;

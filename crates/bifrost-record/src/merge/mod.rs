@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
 use moves::is_added_term_removed;
 use text::{
-    has_repeated_words, is_removed_pair_repeated, is_text_included, merge_text, remove_undone_text,
+    has_most_changed_words, has_repeated_words, is_removed_pair_repeated, is_text_included,
+    merge_text, remove_undone_text,
 };
 
 /// Limit on the versions that are searched for the change of one edit.
@@ -267,6 +268,13 @@ impl Body {
         let bodies = [earlier, base, self, other];
         is_removed_pair_repeated(bodies.map(|body| &*body.title))
             || is_removed_pair_repeated(bodies.map(|body| &*body.synopsis))
+    }
+
+    /// Returns whether a text of this body has most of the words that the change added, and lacks most that it removed.
+    pub fn has_most_of_change(&self, base: &Self, own: &Self) -> bool {
+        let bodies = [base, own, self];
+        has_most_changed_words(bodies.map(|body| &*body.title))
+            || has_most_changed_words(bodies.map(|body| &*body.synopsis))
     }
 
     /// Returns whether a text of this body repeats a sequence of `length` words more often than each of

@@ -55,18 +55,38 @@ pub(super) fn has_repeated_words([own, other, merged]: [&str; 3], length: usize)
         .any(|[own, other, merged]| merged > own.max(other).max(&1))
 }
 
-/// Returns whether the merge repeats a pair of words that `earlier` has and `base` lacks.
+/// Returns whether `other` has most of the change, counted in added and removed words, and at least two.
+pub(super) fn has_most_changed_words(texts: [&str; 3]) -> bool {
+    let texts = texts.map(|text| Vec::from_iter(text.unicode_words()));
+    let mut presences = Vec::from_iter(
+        (count_word_sequences(&texts, 1).values()).map(|counts| counts.map(|count| count > 0)),
+    );
+    presences.retain(|[base, own, _]| base != own);
+    let shared_count = (presences.iter())
+        .filter(|[_, own, other]| own == other)
+        .count();
+    shared_count >= 2 && 2 * shared_count > presences.len()
+}
+
+/// Returns whether `own` has most pairs of words that `earlier` has and `base` lacks, and the merge repeats one.
 pub(super) fn is_removed_pair_repeated([earlier, base, own, other]: [&str; 4]) -> bool {
     if earlier == base {
         return false;
     }
     let merged = merge_text(base, own, other).text;
-    let [earlier_texts, merged_texts] = [[earlier, base, ""], [own, other, &merged]]
+    let [earlier_texts, merged_texts] = [[earlier, base, own], [own, other, &merged]]
         .map(|texts| texts.map(|text| Vec::from_iter(text.unicode_words())));
     let earlier_counts = count_word_sequences(&earlier_texts, 2);
-    (count_word_sequences(&merged_texts, 2).iter()).any(|(pair, [own, other, merged])| {
-        merged > own.max(other).max(&1) && matches!(earlier_counts.get(pair), Some([_, 0, _]))
-    })
+    let count_removed_pairs = |min_own_count| {
+        (earlier_counts.values())
+            .filter(|[earlier, base, own]| *earlier > 0 && *base == 0 && *own >= min_own_count)
+            .count()
+    };
+    2 * count_removed_pairs(1) > count_removed_pairs(0)
+        && (count_word_sequences(&merged_texts, 2).iter()).any(|(pair, [own, other, merged])| {
+            merged > own.max(other).max(&1)
+                && matches!(earlier_counts.get(pair), Some([(1..), 0, _]))
+        })
 }
 
 /// Counts each sequence of `length` words in each of three texts.

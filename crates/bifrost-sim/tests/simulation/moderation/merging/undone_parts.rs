@@ -253,3 +253,87 @@ fn edit_that_makes_an_undone_addition_again_stays_listed() {
             || get_outcome(&simulation, &repetition) == Outcome::Conflict
     );
 }
+
+#[test]
+fn resolution_omits_a_word_whose_sentence_its_author_deleted() {
+    let base = "Trains leave early. Snow falls all night long. Music plays softly.";
+    let mut simulation = start_with_title(base);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.title = base.replace("night", "mistaken");
+        body.synopsis += " Left.";
+    });
+    let shortened = base.replace("Snow falls all night long. ", "");
+    let deletion = set_title(&mut simulation, AUTHOR, &shortened);
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &deletion), Outcome::Conflict);
+    let resolution = resolve_conflict(&mut simulation, &edit);
+    assert!(
+        !resolution.merge.body.title.contains("mistaken")
+            || !resolution.ambiguous_fields.is_empty(),
+        "a resolution has a word of a deleted sentence"
+    );
+}
+
+#[test]
+fn corrected_restoration_keeps_the_winners_equal_deletion() {
+    let base = "O1 o2 o3. O4 o5 o6 o7 o8. O9 o10 o11. O12 o13 o14 o15.";
+    let first = base.replace("O9 o10 o11. ", "");
+    let mut simulation = start_with_title(base);
+    change_body(&mut simulation, AUTHOR, |body| {
+        body.title.clone_from(&first);
+        body.synopsis += " Left.";
+    });
+    set_title(&mut simulation, AUTHOR, "O4 o5 o6 o7 a1. O12 o13 o14 o15.");
+    simulation.stop(AUTHOR);
+    set_title(&mut simulation, 3, &first);
+    set_title(&mut simulation, 3, &first.replace("o3", "b1"));
+    set_title(&mut simulation, 6, &base.replace("O1 o2 o3. ", ""));
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert!(
+        !get_body(&simulation, 0).title.contains("O1 o2"),
+        "a corrected restoration undoes an equal deletion"
+    );
+}
+
+#[test]
+fn addition_that_shares_two_words_with_a_lost_deletion_is_reapplied() {
+    let base = "Most of the crew is tired. Trains leave early. Nobody waits.";
+    let shortened = base.replace("Most of the crew is tired. ", "");
+    let mut simulation = start_with_title(base);
+    set_title(&mut simulation, AUTHOR, &shortened);
+    simulation.stop(AUTHOR);
+    let edit = set_title(
+        &mut simulation,
+        READER,
+        &format!("{shortened} It won Film of the Year."),
+    );
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
+
+#[test]
+fn removed_sentence_stays_out_if_a_later_one_shares_a_word() {
+    let base = "Trains leave early.";
+    let mut simulation = start_with_title(base);
+    set_title(
+        &mut simulation,
+        AUTHOR,
+        &format!("{base} It won three Oscars."),
+    );
+    set_title(&mut simulation, READER, base);
+    simulation.stop(READER);
+    set_title(
+        &mut simulation,
+        5,
+        &format!("{base} It was filmed in Norway."),
+    );
+    simulation.stop(5);
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).title, base);
+}
