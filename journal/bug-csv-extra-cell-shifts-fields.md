@@ -14,7 +14,7 @@ row failed whole.
 A file whose rows are all like `ID,Paris,Texas,drama,` still passed. It has the same bytes as a valid one with trailing delimiters, so no rule can read both.
 
 **Fix.** The guesses are gone. A row that is wider than the header fails if it has an unquoted text other than an infohash. Requiring two adjacent ones outside
-the id columns missed a split beside a magnet link, as a tester found. Cost: a file whose rows end in a
+the id columns missed a split beside a magnet link, as a model that tested it found. Cost: a file whose rows end in a
 delimiter is refused until its header does too, which the message says.
 
 **Test.** `split_cell_beside_a_magnet_link_fails_the_row`, `unquoted_comma_before_an_empty_last_cell_fails_the_row`, `rows_that_end_in_a_delimiter_need_a_header_that_does`.

@@ -17,6 +17,6 @@ Requiring all answers then made imports fail during any neighbor's catch-up, as 
 
 **Test.** `syncing_neighbor_is_not_asked_for_absences`,
 `import_of_an_export_repeats_no_rolled_back_text`, `export_recreates_no_spam_at_a_peer_that_never_held_it`,
-`export_recreates_no_spam_while_its_holders_do_not_answer`. Expected to fail: `export_recreates_no_spam_while_its_holders_are_offline`.
+`export_recreates_no_spam_while_its_holders_do_not_answer` and `export_recreates_no_spam_while_its_holders_are_offline`.
 
 A model that tested the fix showed that a neighbor which is `syncing` counts as offline, because it is not asked.

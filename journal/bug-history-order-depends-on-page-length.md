@@ -9,7 +9,7 @@
 **Fix.** Cutting the pages from windows of 1,000 edits was undone once, because a tester showed it to be worse: neighbors with an upload
 limit answered too late, so the history ended after its winner, and new edits shifted the window and repeated versions. The second attempt removes
 both causes. A lookup [waits for slow neighbors](bug-history-short-with-slow-neighbors.md), and the cursor names the window's lowest rank and the last
-listed version, not an offset. Only a restored video uses windows. A tester found that an undo between two pages ended the history of a removed
+listed version, not an offset. Only a restored video uses windows. A model that tested it found that an undo between two pages ended the history of a removed
 description, whose versions all counted as later than its absent winner. It also measured the cost: with neighbors at 20 KB/s, each page of a history of 300
 edits of 2 KB takes 14 s instead of 1 to 2 s.
 

@@ -13,3 +13,4 @@ that limit, public swarms would displace the registrations at the relays.
 A model that tested this fix found that a guest with thousands of strangers then used up the quota that all guests share at a relay. So a guest's exempt walks have a limit too.
 
 **Test.** `partners_are_identified_beside_a_swarm_outside_the_community` and `guest_starts_a_limited_number_of_walks_for_a_large_swarm`.
+`small_partners_are_identified_beside_a_changing_swarm` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** In the reply `parent` is the version's parent, and in a write it is the expected winner.
 
-**Fix.** The reply's `edit_id` is the expected version, so an outdated reply gets 409. A tester found that the first fix left out replies with a null `parent`,
+**Fix.** The reply's `edit_id` is the expected version, so an outdated reply gets 409. A model that tested it found that the first fix left out replies with a null `parent`,
 which overwrote later edits, and `DELETE`, and that it published the reply's `summary` again. The second fix refused the copy of another video's reply.
 
 **Test.** `copy_of_a_reply_creates_another_description`,

@@ -105,3 +105,16 @@ or has become a passing test of the same scenario, except as listed here.
 These tests were run with their fixes reverted, and failed: `earlier_of_two_overlapping_pending_edits_is_a_conflict`,
 `edits_that_only_neighbors_had_at_a_crash_become_saved`, `acceptance_reaches_an_absent_moderator_and_replaces_a_concurrent_rejection`,
 `watcher_lists_an_edit_that_was_superseded_during_its_absence` and `rollback_merges_a_conflict_below_many_newer_ones`.
+
+# Changes after `acb5fb7`
+
+Another model, which wrote none of them, read every changed test and checker. It did not run them.
+
+| Test or check | Verdict |
+|---|---|
+| The stress runs excused queued edits without room | Weaker without a reason, and reverted |
+| The sweep counted any holder of an absence | Weaker, and [repaired](bug-sweep-misses-holder-of-absence.md) |
+| `stress caps` expected custody from full stores | The [old check was wrong](bug-caps-scenario-expects-custody-from-full-stores.md). Its first replacement left out a guest's endorsed edits |
+| The spam of `hostile.rs` has a second ring, and overlapping submissions | The [old workload was no attack](bug-test-ring-is-excluded-before-attack.md) on a busy machine |
+| CSV rows with unquoted text and a trailing delimiter fail | Follows [a fix](bug-csv-extra-cell-shifts-fields.md) |
+| Two tests of the resolution form call `/v1/merge` first, and a wiped peer has a disk marker | The old tests differed from the real form and peer |

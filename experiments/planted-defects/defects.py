@@ -174,7 +174,7 @@ DEFECTS = {
         (
             PROTOCOL + "authority/signer.rs",
             "self.sign_reinstatement(block, Some(until_ms),",
-            "let unblock_number = if DEFECT { 0 } else { unblock_number }; @",
+            "let (number, mask) = if DEFECT { (0, 0) } else { (number, mask) }; @",
         )
     ],
     "rollback_ignores_period": [

@@ -159,7 +159,7 @@ impl Adapter {
         if is_list_due {
             let changes = self.client.fetch_torrent_changes()?;
             let changes = (self.meter)
-                .add_wasted_bytes(changes, |hash| self.client.fetch_wasted_bytes(hash).ok());
+                .add_wasted_bytes(changes, |hash| self.client.fetch_wasted_bytes(hash).ok()?);
             self.meter.update_torrents(changes, now);
             self.list_due_at = now + LIST_INTERVAL;
         }

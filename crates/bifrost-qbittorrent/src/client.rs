@@ -76,9 +76,8 @@ pub(crate) struct TorrentChange {
     pub downloaded_session: Option<u64>,
     /// The bytes of the selected files that the client has.
     pub completed: Option<i64>,
-    /// The size of the selected files, and that of all files.
+    /// The size of the selected files.
     pub size: Option<i64>,
-    pub total_size: Option<i64>,
     pub state: Option<String>,
     /// The result of [`Client::fetch_wasted_bytes`], which is no part of the list.
     #[serde(skip)]
@@ -88,6 +87,15 @@ pub(crate) struct TorrentChange {
 #[derive(Deserialize)]
 struct TorrentProperties {
     total_wasted: u64,
+    pieces_have: i64,
+    pieces_num: i64,
+}
+
+impl TorrentProperties {
+    /// Returns `None` while a piece is missing, because junk in it is not yet counted as wasted.
+    fn get_wasted_bytes(&self) -> Option<u64> {
+        (self.pieces_have == self.pieces_num).then_some(self.total_wasted)
+    }
 }
 
 #[derive(Deserialize)]
@@ -143,11 +151,11 @@ impl Client {
         Ok(changes)
     }
 
-    /// Returns the corrupt, duplicate and unrequested bytes that the torrent `hash` has received.
-    pub fn fetch_wasted_bytes(&mut self, hash: &str) -> Result<u64, ClientError> {
+    /// Returns the corrupt, duplicate and unrequested bytes that the torrent `hash` has received, if known.
+    pub fn fetch_wasted_bytes(&mut self, hash: &str) -> Result<Option<u64>, ClientError> {
         let properties: TorrentProperties =
             self.fetch_json("torrents/properties", &[("hash", hash)])?;
-        Ok(properties.total_wasted)
+        Ok(properties.get_wasted_bytes())
     }
 
     /// Returns the payload counters of each open connection of the torrent `hash`.
@@ -392,6 +400,18 @@ mod tests {
     impl Drop for MockServer {
         fn drop(&mut self) {
             self.server.unblock();
+        }
+    }
+
+    #[test]
+    fn wasted_bytes_are_known_only_once_all_pieces_are_complete() {
+        for (pieces_have, expected) in [(43, None), (44, Some(7))] {
+            let properties = TorrentProperties {
+                total_wasted: 7,
+                pieces_have,
+                pieces_num: 44,
+            };
+            assert_eq!(properties.get_wasted_bytes(), expected);
         }
     }
 

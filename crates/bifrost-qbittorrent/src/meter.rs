@@ -82,7 +82,6 @@ struct Torrent {
     session_bytes: Bytes,
     completed_bytes: i64,
     selected_size: i64,
-    total_size: Option<i64>,
     kept_bytes: KeptBytes,
 }
 
@@ -99,8 +98,7 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    /// Sets `wasted_bytes` for each torrent that has just received bytes and completed all files.
-    /// Before that, the number lacks the junk in unfinished pieces.
+    /// Sets `wasted_bytes` for each torrent whose progress may come from a check or from a download.
     pub fn add_wasted_bytes(
         &self,
         mut changes: TorrentChanges,
@@ -110,7 +108,7 @@ impl Meter {
         for (hash, change) in &mut changes.torrents {
             let torrent = self.torrents.get(hash).unwrap_or(&new_torrent);
             if self.has_polled
-                && change.completed >= change.total_size.or(torrent.total_size).or(Some(i64::MAX))
+                && torrent.is_downloading != Some(true)
                 && change.completed > Some(torrent.completed_bytes)
                 && change.downloaded_session > Some(torrent.session_bytes.downloaded_bytes)
             {
@@ -167,17 +165,16 @@ impl Meter {
             torrent.completed_bytes = change.completed.unwrap_or(old_completed_bytes);
             let old_size = torrent.selected_size;
             torrent.selected_size = change.size.unwrap_or(old_size);
-            torrent.total_size = change.total_size.or(torrent.total_size);
             // Progress without a connection or a received byte comes from a recheck.
             let is_trading = !torrent.connections.is_empty() || torrent.session_bytes != old_bytes;
             if self.has_polled && is_trading {
                 let mut growth = torrent.session_bytes.saturating_sub(old_bytes);
                 let mut completed_change =
                     torrent.completed_bytes.saturating_sub(old_completed_bytes);
-                // So may that of a torrent which is new, was not seen downloading, or has other files selected.
+                // So may that of a torrent which is new, was not seen downloading, or has more files selected.
                 let states = [was_downloading, torrent.is_downloading];
                 if matches!(states, [None, Some(_)] | [Some(false), Some(false)])
-                    || old_size > 0 && old_size != torrent.selected_size
+                    || (1..torrent.selected_size).contains(&old_size)
                 {
                     let wasted_bytes = change.wasted_bytes.unwrap_or(u64::MAX);
                     let useful_bytes = growth.downloaded_bytes.saturating_sub(wasted_bytes);

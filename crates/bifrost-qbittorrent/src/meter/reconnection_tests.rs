@@ -123,7 +123,7 @@ fn count_credited_megabytes(
 #[test]
 fn download_right_after_a_check_counts_without_its_wasted_bytes() {
     for (wasted_megabytes, expected_megabytes) in [(Some(0), 100), (Some(100), 0), (None, 0)] {
-        let earlier_fields = json!({ "state": "checkingResumeData", "total_size": 100 * MEGABYTE });
+        let earlier_fields = json!({ "state": "checkingResumeData" });
         let fields = json!({ "state": "stalledUP" });
         assert_eq!(
             count_credited_megabytes(earlier_fields, fields, wasted_megabytes),
@@ -135,11 +135,28 @@ fn download_right_after_a_check_counts_without_its_wasted_bytes() {
 #[test]
 fn selection_of_a_complete_file_pays_for_no_junk() {
     for state in ["stalledUP", "stalledDL"] {
-        let earlier_fields =
-            json!({ "state": state, "size": MEGABYTE, "total_size": 300 * MEGABYTE });
+        let earlier_fields = json!({ "state": state, "size": MEGABYTE });
         let fields = json!({ "size": 101 * MEGABYTE });
-        assert_eq!(count_credited_megabytes(earlier_fields, fields, Some(0)), 0);
+        assert_eq!(count_credited_megabytes(earlier_fields, fields, None), 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a swap of selected files pays for junk")]
+fn swap_of_selected_files_pays_for_no_junk() {
+    let fields = json!({ "size": 200 * MEGABYTE });
+    assert_eq!(
+        count_credited_megabytes(fields.clone(), fields, Some(100)),
+        0,
+        "known issue: a swap of selected files pays for junk"
+    );
+}
+
+#[test]
+fn deselection_of_a_file_costs_no_credit() {
+    let earlier_fields = json!({ "size": 300 * MEGABYTE });
+    let fields = json!({ "size": 200 * MEGABYTE });
+    assert_eq!(count_credited_megabytes(earlier_fields, fields, None), 100);
 }
 
 #[test]

@@ -62,40 +62,54 @@ fn partners_behind_nat_identify_each_other_without_a_link() {
     }
 }
 
+/// Lists 60 outside addresses every 10 s, which are new ones in the first `round_count` rounds.
+/// Returns how many of 10 later partners with `partner_bytes` are identified.
+fn count_partners_beside_swarm(round_count: u8, stranger_bytes: u64, partner_bytes: u64) -> usize {
+    let mut simulation = start_cluster(1, PEER_COUNT);
+    let get_ip = |index| simulation.get_address(index).ip();
+    let make_connection = |local_ip, remote_ip, pending_bytes| TorrentConnection {
+        infohash: "ab".repeat(20),
+        remote_ip,
+        local_ip,
+        pending_bytes,
+    };
+    let viewer_ip = get_ip(VIEWER);
+    let partners = &list_distant_peers_behind_nat(&simulation)[..10];
+    let partner_ips = Vec::from_iter(partners.iter().map(|&index| get_ip(index)));
+    let mut identities = Vec::new();
+    for round in 0..40 {
+        let hosts = (0..60).map(|host| [198, 18, round.min(round_count), host].into());
+        let mut connections =
+            Vec::from_iter(hosts.map(|ip| make_connection(viewer_ip, ip, stranger_bytes)));
+        for (&index, &ip) in partners.iter().zip(&partner_ips).filter(|_| round >= 36) {
+            connections.push(make_connection(viewer_ip, ip, partner_bytes));
+            let reverse = make_connection(ip, viewer_ip, partner_bytes);
+            simulation.call(index, |peer| peer.identify_partners(&[reverse], &[]));
+        }
+        identities = simulation.call(VIEWER, |peer| peer.identify_partners(&connections, &[]));
+        simulation.run_for(Duration::from_secs(10));
+    }
+    (partners.iter().zip(&identities[60..]))
+        .filter(|&(&index, identity)| {
+            *identity == HostIdentity::Partner(simulation.get_peer_id(index))
+        })
+        .count()
+}
+
 #[test]
 fn partners_are_identified_beside_a_swarm_outside_the_community() {
-    // The first swarm stays, and the second has only new addresses at each listing.
-    for (new_host_count, partner_bytes) in [(0, 2_000_000), (60, 10_000_000)] {
-        let mut simulation = start_cluster(1, PEER_COUNT);
-        let get_ip = |index| simulation.get_address(index).ip();
-        let make_connection = |local_ip, remote_ip, pending_bytes| TorrentConnection {
-            infohash: "ab".repeat(20),
-            remote_ip,
-            local_ip,
-            pending_bytes,
-        };
-        let viewer_ip = get_ip(VIEWER);
-        let partners = &list_distant_peers_behind_nat(&simulation)[..10];
-        let partner_ips = Vec::from_iter(partners.iter().map(|&index| get_ip(index)));
-        let mut identities = Vec::new();
-        for round in 0..40 {
-            let hosts = (0..60).map(|host| [198, 18, round.min(new_host_count), host].into());
-            let mut connections =
-                Vec::from_iter(hosts.map(|ip| make_connection(viewer_ip, ip, 90_000_000)));
-            for (&index, &ip) in partners.iter().zip(&partner_ips).filter(|_| round >= 36) {
-                connections.push(make_connection(viewer_ip, ip, partner_bytes));
-                let reverse = make_connection(ip, viewer_ip, partner_bytes);
-                simulation.call(index, |peer| peer.identify_partners(&[reverse], &[]));
-            }
-            identities = simulation.call(VIEWER, |peer| peer.identify_partners(&connections, &[]));
-            simulation.run_for(Duration::from_secs(10));
-        }
-        let expected = (partners.iter()).map(|&index| simulation.get_peer_id(index));
-        assert_eq!(
-            identities[60..],
-            Vec::from_iter(expected.map(HostIdentity::Partner))
-        );
-    }
+    assert_eq!(count_partners_beside_swarm(0, 90_000_000, 2_000_000), 10);
+    assert_eq!(count_partners_beside_swarm(60, 90_000_000, 10_000_000), 10);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a changing swarm displaces small partners")]
+fn small_partners_are_identified_beside_a_changing_swarm() {
+    assert_eq!(
+        count_partners_beside_swarm(60, 5_000_000, 2_000_000),
+        10,
+        "known issue: a changing swarm displaces small partners"
+    );
 }
 
 #[test]
