@@ -11,7 +11,9 @@ the removal read `changed`. A reapplication that also had a later edit of the fi
 A tester found that the first version took every unknown accepted proposal for an ancestor, which made needless conflicts. The proposal is now fetched,
 and does not count if it outranks the version that had the change.
 Another tester showed that a long offline branch outranks that version too, so the proposal must build on it.
+The same holds for the original of a shared reapplication.
 
 **Test.** `removal_outlasts_the_acceptance_of_the_lost_addition`, `removal_outlasts_a_shared_reapplication_of_the_lost_addition`,
 `included_edit_that_an_accepted_proposal_replaced_during_an_absence_is_no_conflict`,
-`removal_outlasts_the_acceptance_of_a_long_offline_branch`.
+`removal_outlasts_the_acceptance_of_a_long_offline_branch`,
+`reapplied_removal_outlasts_the_reapplication_of_a_long_offline_branch`.

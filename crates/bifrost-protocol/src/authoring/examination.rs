@@ -827,7 +827,8 @@ impl Examiner<'_> {
                 }
                 let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
                 let mut versions = ancestry.list_ancestors(fork_rank);
-                let fields = list_overridden_fields(own, change, &versions, [current, merged]);
+                let fields =
+                    list_overridden_fields(own, change, &versions, ancestry, [current, merged]);
                 if !fields.is_empty() {
                     return Ok(Some(ConflictCause::Overlap(fields)));
                 }
@@ -1183,6 +1184,7 @@ fn list_overridden_fields(
     own: &OwnEdit,
     change: &RemainingChange,
     versions: &[Node],
+    ancestry: &Ancestry<'_>,
     [current, merged]: [&Body; 2],
 ) -> Vec<Field> {
     let merged_successors = Vec::from_iter(
@@ -1193,12 +1195,17 @@ fn list_overridden_fields(
     );
     let mut fields = TEXT_FIELDS.to_vec();
     fields.retain(|field| {
-        merged_successors.iter().any(|successor| {
-            let [own, successor, current, merged] =
-                [&own.edit.body, &successor.body, current, merged]
-                    .map(|body| extract_field(body, *field));
-            is_addition_removed(&own, &successor, &current, &merged)
-        })
+        let is_overridden = |base: &Body, successor: &VerifiedEdit| {
+            let [base, successor, current, merged] =
+                [base, &successor.body, current, merged].map(|body| extract_field(body, *field));
+            is_addition_removed(&base, &successor, &current, &merged)
+        };
+        // A successor can also have inherited the words from a revoked one.
+        (merged_successors.iter()).any(|successor| is_overridden(&own.edit.body, successor))
+            && change.successors.iter().any(|successor| {
+                (successor.parent().and_then(|id| ancestry.read_body(&id)))
+                    .is_none_or(|parent| is_overridden(&parent, successor))
+            })
     });
     fields
 }

@@ -252,3 +252,24 @@ fn removal_outlasts_the_acceptance_of_a_long_offline_branch() {
     assert_eq!(get_body(&simulation, 0).title, "Later4");
     assert_removal_is_accounted_for(&simulation, &removal);
 }
+
+#[test]
+fn reapplied_removal_outlasts_the_reapplication_of_a_long_offline_branch() {
+    let mut simulation = start_partition(36);
+    add_tag(&mut simulation, 2, "oscar");
+    simulation.partition(&[vec![2], vec![0, 3, 4, 5], RIGHT.to_vec()]);
+    for index in 0..5 {
+        set_title(&mut simulation, 2, &format!("Later{index}"));
+    }
+    simulation.stop(2);
+    let removal = change_body(&mut simulation, 3, |body| {
+        *body.tags.last_mut().unwrap() = "noir".into()
+    });
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    extend_branch(&mut simulation, 6, 4);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_body(&simulation, 0).title, "Later4");
+    assert_removal_is_accounted_for(&simulation, &removal);
+}

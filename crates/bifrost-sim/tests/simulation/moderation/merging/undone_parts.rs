@@ -337,3 +337,15 @@ fn removed_sentence_stays_out_if_a_later_one_shares_a_word() {
     heal_partition(&mut simulation);
     assert_eq!(get_body(&simulation, 0).title, base);
 }
+
+#[test]
+fn rollback_of_a_revert_below_a_merged_successor_reapplies_the_edit() {
+    let mut simulation = start_with_title("The crew is tired.");
+    let edit = set_title(&mut simulation, AUTHOR, "The crew is asleep.");
+    set_title(&mut simulation, VANDAL, "The crew is tired.");
+    add_tag(&mut simulation, READER, "noir");
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    roll_back_peer(&mut simulation, VANDAL);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}
