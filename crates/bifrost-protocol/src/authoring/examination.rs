@@ -1113,6 +1113,15 @@ impl Examiner<'_> {
         let Some(decision) = own.decision.as_ref().filter(|_| !own.is_merge_outdated) else {
             return false;
         };
+        // If the winner already had the change, the decision names it. Its reapplication has only its own change.
+        if let Some(id) = node.original.filter(|id| decision.accepted_as == Some(*id))
+            && let [Some(accepting), Some(reapplied)] =
+                [id, node.rank.id].map(|id| transition.ancestry.read_body(&id))
+            && !own.has_remainder(&accepting, &reapplied)
+            && !own.is_included_in(transition.winner)
+        {
+            return false;
+        }
         decision.edit == own.edit.id()
             || match [decision.edit, node.rank.id].map(|id| transition.ancestry.read_body(&id)) {
                 [Some(decided), Some(accepted)] => own.has_remainder(&decided, &accepted),

@@ -276,3 +276,8 @@ fn member_without_an_edit_supplies_a_generation_in_seed_9107839() {
 fn edit_has_an_outcome_after_a_crash_in_seed_9109738() {
     run_seed(9109738, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
 }
+
+#[test]
+fn accepted_edit_is_listed_if_the_version_that_had_it_loses_in_seed_7020631() {
+    run_seed(7020631, &[]).unwrap();
+}

@@ -1,0 +1,11 @@
+# An accepted change was lost with the winner that already had it
+
+**Found by.** The seed sweep, with seed 7020631.
+
+**Symptom.** A moderator accepted an edit whose change the winner had. That winner lost, and was reapplied without the change. The edit read `changed`.
+
+**Cause.** The decision names that winner, and its reapplication counted as having the accepted change.
+
+**Fix.** The edit is a conflict if that reapplication and the winner lack what the named version had of the change.
+
+**Test.** `accepted_edit_is_listed_if_the_version_that_had_it_loses_in_seed_7020631`. It shows the bug only with the protocol's present schedule.
