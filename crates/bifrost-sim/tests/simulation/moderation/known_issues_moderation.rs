@@ -5,7 +5,7 @@ use bifrost_protocol::message::Message;
 
 use super::decisions::decide_review;
 use super::dependent_edits::block_below_a_removal;
-use super::merging::add_tag;
+use super::merging::{add_tag, change_body, get_body, set_title};
 use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
 use super::replication::redeem_after_restore;
 use super::review::{list_queue, wait_until_queued};
@@ -146,4 +146,35 @@ fn restored_issuer_admits_no_second_key_just_after_the_undo_of_its_rollback() {
         Role::Guest,
         "known issue: an undo reopens an invite before its grants return"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unmerged parent of a reapplied edit counts as applied")]
+fn conflicting_edit_reaches_review_after_the_reapplication_of_its_successor_and_a_demotion() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 7).with_catalog(1));
+    simulation.partition(&[vec![0], vec![2, 3], vec![1, 4, 5, 6]]);
+    let edit = change_body(&mut simulation, 2, |body| body.synopsis = "Dawn".into());
+    set_title(&mut simulation, 2, "Corrected");
+    for synopsis in ["Morning", "Evening", "Noon"] {
+        change_body(&mut simulation, 1, |body| body.synopsis = synopsis.into());
+    }
+    simulation.partition(&[vec![0], (1..7).collect()]);
+    simulation.run_for(seconds(180));
+    let body = get_body(&simulation, 1);
+    assert_eq!((&*body.title, &*body.synopsis), ("Corrected", "Noon"));
+    add_tag(&mut simulation, 1, "noir");
+    (simulation.call(0, |peer| peer.set_role(edit.author(), Role::Guest))).unwrap();
+    simulation.heal();
+    simulation.run_for(seconds(900));
+    assert!(
+        (list_queue(&simulation, 0).iter()).any(|item| item.edit.id() == edit.id()),
+        "known issue: an unmerged parent of a reapplied edit counts as applied"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: RevocationMatchesCommand")]
+fn owners_block_keeps_a_fix_whose_reapplication_was_rejected_in_seed_7007346() {
+    bifrost_sim::seed_sweep::run_seed(7007346, &[])
+        .unwrap_or_else(|violation| panic!("known issue: {violation}"));
 }
