@@ -106,3 +106,59 @@ fn accepted_import_of_a_blocked_member_reads_as_changed_once_it_is_replaced() {
     simulation.run_for(seconds(60));
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
+
+/// A moderator accepts a guest's edit whose change the winner already has, and that winner then loses.
+/// Returns whether the change is shown or listed as a conflict.
+fn is_accepted_change_kept(is_guest_offline: bool) -> bool {
+    const GUEST: usize = 7;
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 5, 1).with_catalog(1));
+    set_allowance_blocked(&mut simulation, true);
+    simulation.run_for(seconds(5));
+    simulation.partition(&[vec![0], (1..8).collect()]);
+    let edit = add_tag(&mut simulation, GUEST, "noir");
+    wait_until_queued(&mut simulation, seconds(600), &[1], &[&edit]);
+    if is_guest_offline {
+        simulation.stop(GUEST);
+    }
+    // The author of the equal change stays offline, so only the title is reapplied.
+    add_tag(&mut simulation, 2, "noir");
+    simulation.stop(2);
+    let winner = set_title(&mut simulation, 3, "Retitled");
+    let decision = simulation.call(1, |peer| peer.decide_review(&edit.id(), true, ""));
+    assert_eq!(decision.unwrap().accepted_as, Some(winner.id()));
+    let mut body = get_body(&simulation, 0);
+    body.synopsis += " More.";
+    let request = EditRequest {
+        protect: Some(false),
+        ..EditRequest::new(edit.video(), body.into())
+    };
+    (simulation.call(0, |peer| peer.submit_edit(request))).unwrap();
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    if is_guest_offline {
+        simulation.start(GUEST);
+    }
+    simulation.run_for(seconds(600));
+    let (body, outcome) = (
+        get_body(&simulation, GUEST),
+        get_outcome(&simulation, &edit),
+    );
+    assert_eq!(body.title, "Retitled");
+    body.tags.contains(&"noir".into()) || outcome == Outcome::Conflict
+}
+
+#[test]
+fn accepted_edit_is_not_lost_with_a_winner_that_already_had_its_change() {
+    assert!(is_accepted_change_kept(false));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: an absent author's accepted change is lost with its winner"
+)]
+fn accepted_edit_of_an_absent_author_is_not_lost_with_a_winner_that_already_had_its_change() {
+    assert!(
+        is_accepted_change_kept(true),
+        "known issue: an absent author's accepted change is lost with its winner"
+    );
+}
