@@ -281,3 +281,15 @@ fn edit_has_an_outcome_after_a_crash_in_seed_9109738() {
 fn accepted_edit_is_listed_if_the_version_that_had_it_loses_in_seed_7020631() {
     run_seed(7020631, &[]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: NoSilentLoss")]
+fn acceptance_keeps_a_part_that_a_revoked_parent_had_in_seed_7055137() {
+    run_seed(7055137, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: OutcomeIsTrue")]
+fn edit_has_an_outcome_after_a_crash_in_seed_7047534() {
+    run_seed(7047534, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}
