@@ -11,6 +11,6 @@
 **Test.** `accepted_edit_is_listed_if_the_version_that_had_it_loses_in_seed_7020631`. It shows the bug only with the protocol's present schedule.
 `accepted_edit_is_not_lost_with_a_winner_that_already_had_its_change` is a scenario for it.
 
-**Still open.** A model that wrote that scenario found that the edit still reads `changed` if its author was offline from before that winner until after its reapplication.
-The rule needs the text of the named version, which that peer probably lacks. Listing a conflict whenever a text is missing made the test pass, but came too late for the full tests.
-`accepted_edit_of_an_absent_author_is_not_lost_with_a_winner_that_already_had_its_change` is expected to fail.
+A model that wrote that scenario found that the edit still read `changed` if its author was offline from before that winner until after its reapplication.
+The rule needs the text of the named version, which that peer probably lacks. It now also applies if a text is missing.
+`accepted_edit_of_an_absent_author_is_not_lost_with_a_winner_that_already_had_its_change` shows that.

@@ -1115,9 +1115,10 @@ impl Examiner<'_> {
         };
         // If the winner already had the change, the decision names it. Its reapplication has only its own change.
         if let Some(id) = node.original.filter(|id| decision.accepted_as == Some(*id))
-            && let [Some(accepting), Some(reapplied)] =
-                [id, node.rank.id].map(|id| transition.ancestry.read_body(&id))
-            && !own.has_remainder(&accepting, &reapplied)
+            && !matches!(
+                [id, node.rank.id].map(|id| transition.ancestry.read_body(&id)),
+                [Some(accepting), Some(reapplied)] if own.has_remainder(&accepting, &reapplied)
+            )
             && !own.is_included_in(transition.winner)
         {
             return false;

@@ -153,12 +153,6 @@ fn accepted_edit_is_not_lost_with_a_winner_that_already_had_its_change() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: an absent author's accepted change is lost with its winner"
-)]
 fn accepted_edit_of_an_absent_author_is_not_lost_with_a_winner_that_already_had_its_change() {
-    assert!(
-        is_accepted_change_kept(true),
-        "known issue: an absent author's accepted change is lost with its winner"
-    );
+    assert!(is_accepted_change_kept(true));
 }
