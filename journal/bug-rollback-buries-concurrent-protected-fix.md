@@ -11,4 +11,7 @@ fix kept their rank, and so buried the other fix. Its author had it as a conflic
 **Fix.** Before it permits a citation on a video that has had a protected fix, the owner's peer asks its neighbors for their best other version.
 That adds lookups to such a rollback and its preview. A fix that no neighbor holds stays a conflict of its author.
 
-**Test.** `rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_the_owner_lacks`.
+**Still open.** Seed 8001562 shows that remainder, as read from its log: the other fix was across a partition during the rollback. The owner's peer cannot know of it, and
+permitting no citation at all would delete honest edits again. No other fix was tried.
+
+**Test.** `rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_the_owner_lacks`. `rollback_in_a_partition_buries_no_concurrent_fix_in_seed_8001562` is expected to fail.
