@@ -273,3 +273,22 @@ fn reapplied_removal_outlasts_the_reapplication_of_a_long_offline_branch() {
     assert_eq!(get_body(&simulation, 0).title, "Later4");
     assert_removal_is_accounted_for(&simulation, &removal);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an old removal undoes a later addition")]
+fn later_addition_outlasts_an_old_removal_of_the_same_tag() {
+    let mut simulation = start_partition(35);
+    add_tag(&mut simulation, 2, "oscar");
+    change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let addition = add_tag(&mut simulation, 2, "oscar");
+    extend_branch(&mut simulation, 6, 2);
+    heal_partition(&mut simulation);
+    assert!(
+        get_body(&simulation, 0).tags.contains(&"oscar".into())
+            || get_outcome(&simulation, &addition) == Outcome::Conflict,
+        "known issue: an old removal undoes a later addition"
+    );
+}
