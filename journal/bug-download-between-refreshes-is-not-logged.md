@@ -15,4 +15,5 @@ tester, also a model, found that deselections then cost credit too, and that siz
 pieces, and ignores a smaller selection. A swap of files that does not raise the size within one refresh can thus pay for that refresh's junk, as before.
 
 **Test.** `download_right_after_a_check_counts_without_its_wasted_bytes` and `selection_of_a_complete_file_pays_for_no_junk`,
+which takes the wasted bytes from the client and a mock server, as does `download_that_completes_all_pieces_right_after_a_check_earns_credit`;
 `deselection_of_a_file_costs_no_credit` and `wasted_bytes_are_known_only_once_all_pieces_are_complete`. `swap_of_selected_files_pays_for_no_junk` is expected to fail.

@@ -19,5 +19,6 @@ revocation, a row with a matching hash is skipped if its description is gone. Co
 tells the two apart.
 
 **Test.** `export_recreates_no_spam_at_a_peer_that_never_held_it`, `export_recreates_no_spam_while_its_holders_do_not_answer`,
-`export_recreates_no_spam_while_its_holders_are_offline`, `syncing_neighbor_with_an_intact_disk_lists_its_absences`.
+`export_recreates_no_spam_while_its_holders_are_offline`, `syncing_neighbor_with_an_intact_disk_lists_its_absences`,
+`report_of_a_skipped_row_names_a_working_remedy_for_a_missing_description`.
 Expected to fail: `export_without_an_origin_hash_recreates_no_spam_while_its_holders_are_offline`.

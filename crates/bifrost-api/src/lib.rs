@@ -25,7 +25,7 @@ mod upload;
 mod video_aliases;
 mod video_id;
 
-pub use bifrost_store::IdPrefix;
+pub use bifrost_store::{IdPrefix, MAX_QUERY_BYTES};
 pub use routes::{KeyOrInvite, MAX_NAME_LOOKUP_COUNT};
 pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint, withdraw_endpoint_file};
 pub use torrent_file::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohashes};

@@ -3,6 +3,8 @@
 use serde_json::{Value, json};
 
 use super::*;
+use crate::QbittorrentSettings;
+use crate::client::Client;
 
 const HASH: &str = "hash";
 const MEGABYTE: u64 = 1_000_000;
@@ -132,13 +134,49 @@ fn download_right_after_a_check_counts_without_its_wasted_bytes() {
     }
 }
 
+/// Returns what [`Client::fetch_wasted_bytes`] makes of `properties`, which a loopback server sends.
+fn fetch_wasted_megabytes(properties: Value) -> Option<u64> {
+    let server = tiny_http::Server::http("127.0.0.1:0").unwrap();
+    let mut client = Client::new(QbittorrentSettings {
+        url: format!("http://{}", server.server_addr()),
+        ..QbittorrentSettings::default()
+    });
+    let client_thread = std::thread::spawn(move || client.fetch_wasted_bytes(HASH));
+    let request = server.recv_timeout(Duration::from_secs(60)).unwrap();
+    let request = request.expect("the client sends a request");
+    assert_eq!(request.url(), "/api/v2/torrents/properties?hash=hash");
+    let response = tiny_http::Response::from_string(properties.to_string());
+    request.respond(response).unwrap();
+    let wasted_bytes = client_thread.join().unwrap().unwrap();
+    wasted_bytes.map(|count| count / MEGABYTE)
+}
+
 #[test]
 fn selection_of_a_complete_file_pays_for_no_junk() {
+    // qBittorrent counts no junk in an unfinished piece as wasted.
+    let properties = json!({ "total_wasted": 0, "pieces_have": 100, "pieces_num": 300 });
+    let wasted_megabytes = fetch_wasted_megabytes(properties);
     for state in ["stalledUP", "stalledDL"] {
         let earlier_fields = json!({ "state": state, "size": MEGABYTE });
         let fields = json!({ "size": 101 * MEGABYTE });
-        assert_eq!(count_credited_megabytes(earlier_fields, fields, None), 0);
+        assert_eq!(
+            count_credited_megabytes(earlier_fields, fields, wasted_megabytes),
+            0
+        );
     }
+}
+
+#[test]
+fn download_that_completes_all_pieces_right_after_a_check_earns_credit() {
+    let properties =
+        json!({ "total_wasted": 30 * MEGABYTE, "pieces_have": 100, "pieces_num": 100 });
+    let earlier_fields = json!({ "state": "checkingResumeData" });
+    let fields = json!({ "state": "stalledUP" });
+    let wasted_megabytes = fetch_wasted_megabytes(properties);
+    assert_eq!(
+        count_credited_megabytes(earlier_fields, fields, wasted_megabytes),
+        70
+    );
 }
 
 #[test]

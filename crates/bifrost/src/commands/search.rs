@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
+use bifrost_api::MAX_QUERY_BYTES;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::Value;
 
@@ -90,7 +91,7 @@ fn quote_tag_argument(
         && tag.contains(' ')
         && !tag.contains('"')
         && let part = format!("tag:\"{tag}\"")
-        && (!tag.contains(':') || has_match(&part)?)
+        && (!tag.contains(':') || (part.len() <= MAX_QUERY_BYTES && has_match(&part)?))
     {
         return Ok(part);
     }

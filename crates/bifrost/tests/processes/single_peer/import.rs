@@ -162,6 +162,27 @@ fn export_creates_descriptions_of_other_videos_and_communities_after_a_rollback(
 }
 
 #[test]
+fn report_of_a_skipped_row_names_a_working_remedy_for_a_missing_description() {
+    let peer = TestPeer::start_founder();
+    peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+    let winner = peer.get_json(VIDEO_PATH);
+    let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
+    peer.run_json(&["rollback", get_text(&winner["author"]), "--since", "all"]);
+    wait_until("the removal of the description", || {
+        peer.get_json("/v1/status")["video_count"] == 0
+    });
+    std::fs::write(peer.get_path("rows.csv"), &export).unwrap();
+    let report = String::from_utf8(peer.run_command(&["import", "rows.csv"]).stdout).unwrap();
+    assert_eq!(
+        report.lines().next().unwrap(),
+        "Lines skipped because someone has edited the description (--overwrite replaces it) \
+         or it is gone (clear edit_id to create it again): 2"
+    );
+    let text = export.replace(get_text(&winner["edit_id"]), "");
+    assert_eq!(import_csv(&peer, &text, &[]), [1, 0, 0]);
+}
+
+#[test]
 fn exported_row_is_a_valid_body_of_an_edit() {
     let peer = TestPeer::start_founder();
     peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));

@@ -284,3 +284,28 @@ fn quoted_parts_match_despite_their_punctuation() {
     let counts = queries.map(|query| list_titles(&peer.run_json(&["search", query])).len());
     assert_eq!(counts, [1, 1, 1, 1, 0]);
 }
+
+#[test]
+fn longest_tag_and_longest_query_that_starts_with_a_tag_are_searched() {
+    let peer = TestPeer::start_founder();
+    let tag = format!("{:y<1$}", "Star Trek: Vo", bifrost_record::MAX_TAG_BYTES);
+    let tags = format!("action, {tag}");
+    peer.run_edit(&[
+        "edit",
+        VIDEO_ID,
+        "--title",
+        "Mission: Impossible",
+        "--tags",
+        &tags,
+    ]);
+    let query = format!("tag:action Mission:{}", " Impossible".repeat(43));
+    let max_bytes = bifrost_store::MAX_QUERY_BYTES;
+    for argument in [
+        format!("tag:{tag}"),
+        format!("{query:!<0$}", max_bytes - 1),
+        format!("{query:!<max_bytes$}"),
+    ] {
+        let page = peer.run_json(&["search", &argument]);
+        assert_eq!(list_titles(&page), ["Mission: Impossible"], "{argument}");
+    }
+}
