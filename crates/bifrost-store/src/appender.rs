@@ -22,6 +22,8 @@ pub(crate) struct Appender {
     wal: WriteAheadLog,
     /// The address after the last durable frame.
     pub end: Address,
+    /// The highest address before the last segment that the write-ahead log had at the start.
+    pub previous_segment_end: Address,
     /// Whether the files may differ from what was reported durable, after a failure or a start.
     needs_restore: bool,
 }
@@ -41,7 +43,11 @@ impl Appender {
         // No address is used twice, even if the file of the last segment is lost.
         let segments = entries.iter().map(|(address, _)| address.segment);
         let segment = segments.fold(last_segment, u64::max);
-        entries.retain(|(address, _)| address.segment == segment);
+        let previous_segment_end = (entries
+            .extract_if(.., |(address, _)| address.segment < segment))
+        .map(|(address, payload)| address.advance(payload.len() as u64))
+        .max()
+        .unwrap_or_default();
         let file = open_segment(&log.directory, segment)?;
         let mut end = Address { segment, offset: 0 };
         for (address, payload) in entries {
@@ -59,6 +65,7 @@ impl Appender {
             file,
             wal,
             end,
+            previous_segment_end,
             needs_restore: true,
         })
     }

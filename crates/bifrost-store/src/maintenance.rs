@@ -245,6 +245,7 @@ impl Maintenance<'_, '_> {
             options,
             // This also removes the frames of a failed append.
             durable_end: engine.appender.prepare_append().map_err(convert_io_error)?,
+            previous_segment_end: Default::default(),
             expected_segments: SegmentLengths::from_totals(&engine.totals),
             has_lost_frames: false.into(),
             skips_unreadable_frames: (self.unreadable_since)

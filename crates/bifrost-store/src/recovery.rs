@@ -38,6 +38,8 @@ pub(crate) struct Recovery<'a> {
     pub options: &'a StoreOptions,
     /// Invalid bytes before this address are corruption. From it on, they are a torn tail.
     pub durable_end: Address,
+    /// A lower bound of the log's end when its last segment was created.
+    pub previous_segment_end: Address,
     /// The segments that a rebuild must find. All later ones must follow them without a gap.
     pub expected_segments: SegmentLengths,
     /// Whether frames that were durable have been found missing or corrupt.
@@ -80,6 +82,7 @@ pub(crate) fn recover_store(
         community: format.community,
         options: &options,
         durable_end: appender.end,
+        previous_segment_end: appender.previous_segment_end,
         expected_segments: SegmentLengths::read_file(&log),
         has_lost_frames: false.into(),
         skips_unreadable_frames: true,
@@ -286,21 +289,27 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    /// Fails unless `segment` is empty, or was started when the log ended at `log_end`.
+    /// Fails unless `segment` was started when the log ended at `log_end`.
     fn check_segment_start(&self, segment: u64, log_end: Address) -> Result<(), StoreError> {
         let mut scanner = self.log.scan_segment(Address { segment, offset: 0 })?;
-        let Some(Scanned::Frame(_, frame)) = scanner.read_next()? else {
-            return Ok(());
+        let is_contiguous = match scanner.read_next()? {
+            Some(Scanned::Frame(_, frame)) => match *frame {
+                Frame::SegmentStart {
+                    previous_segment_bytes,
+                } => (log_end.segment + 1, log_end.offset) == (segment, previous_segment_bytes),
+                _ => {
+                    return Err(StoreError::Corrupt(format!(
+                        "log segment {segment} has an earlier format, which cannot exclude a gap before it"
+                    )));
+                }
+            },
+            // A segment is created once its predecessor is full, and is empty until the next commit.
+            _ => {
+                segment == 1
+                    || log_end.segment + 1 == segment && log_end >= self.previous_segment_end
+            }
         };
-        let Frame::SegmentStart {
-            previous_segment_bytes,
-        } = *frame
-        else {
-            return Err(StoreError::Corrupt(format!(
-                "log segment {segment} has an earlier format, which cannot exclude a gap before it"
-            )));
-        };
-        if (log_end.segment + 1, log_end.offset) != (segment, previous_segment_bytes) {
+        if !is_contiguous {
             let message = format!("the log has a gap before segment {segment}");
             return Err(self.report_lost_frames(message));
         }

@@ -188,6 +188,43 @@ fn rebuild_without_a_checkpoint_detects_a_lost_segment() {
     }
 }
 
+#[test]
+fn loss_before_an_empty_last_segment_is_detected() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), BUDGET_BYTES);
+    let mut write_value = |key, length| {
+        opened.store.write(Write::Metadata {
+            table: Table::Application,
+            key: vec![key],
+            value: Some(vec![0; length]),
+        });
+        opened.handle.flush(TIMEOUT).unwrap();
+    };
+    write_value(0, 128 << 10);
+    write_value(1, 100);
+    let frame_end = fs::read(&list_segments(directory.path())[1]).unwrap().len();
+    write_value(2, 128 << 10);
+    // A commit that fills a segment makes the writer thread create the next one.
+    crate::wait_until("the third segment is created", || {
+        list_segments(directory.path()).len() == 3
+    });
+    let killed = copy_store(directory.path());
+    opened.handle.close(TIMEOUT).unwrap();
+
+    let truncate_segment = |path: &Path| {
+        let segment = &list_segments(path)[1];
+        fs::write(segment, &fs::read(segment).unwrap()[..frame_end]).unwrap();
+    };
+    for (path, prefixes) in [
+        (killed.path(), &[][..]),
+        (directory.path(), &["checkpoint", "segments"]),
+    ] {
+        assert_lost_segments_are_detected(path, prefixes);
+        assert!(is_loss_detected(path, prefixes, truncate_segment));
+    }
+    assert_lost_segments_are_detected(killed.path(), &["wal"]);
+}
+
 fn overwrite_value(opened: &mut OpenedStore) {
     opened.store.write(Write::Metadata {
         table: Table::Application,
