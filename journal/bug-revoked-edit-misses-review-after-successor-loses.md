@@ -14,5 +14,5 @@ ancestors for a minute, the edit goes to review; a model that tested my first ve
 
 At first, each successful fetch restarted that minute. A model that tested it showed that a partly reachable history was then retried forever, and kept the other videos waiting.
 
-**Test.** `demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_reachable`,
+**Test.** `demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_reachable`, `failed_fetches_of_the_winners_history_are_retried_for_a_minute`,
  `demoted_members_edit_reaches_review_once_its_successor_is_outranked`, `returning_holder_offers_no_revoked_edit_on_which_the_winner_still_builds`.

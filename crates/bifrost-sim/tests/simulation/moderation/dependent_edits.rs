@@ -516,8 +516,8 @@ fn returning_holder_that_loses_its_links_offers_no_edit_on_which_the_winner_buil
     assert!(list_queue(&simulation, 0).is_empty());
 }
 
-#[test]
-fn demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_reachable() {
+/// Outranks the successor of a demoted member's edit with a winner whose history is only partly reachable.
+fn outrank_with_partial_history() -> (Simulation, VerifiedEdit) {
     use bifrost_protocol::message::Message;
 
     let (mut simulation, edit) = demote_below_a_successor(false);
@@ -536,5 +536,24 @@ fn demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_
         _ => true,
     });
     simulation.heal();
+    (simulation, edit)
+}
+
+#[test]
+fn demoted_members_edit_reaches_review_if_only_a_part_of_the_winners_history_is_reachable() {
+    let (mut simulation, edit) = outrank_with_partial_history();
     wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
+}
+
+#[test]
+fn failed_fetches_of_the_winners_history_are_retried_for_a_minute() {
+    let (mut simulation, edit) = outrank_with_partial_history();
+    simulation.wait_until(seconds(300), "the new winner", |simulation| {
+        [0, 2, 3, 4, 5]
+            .iter()
+            .any(|index| get_title(simulation, *index, 0) == "Fourth")
+    });
+    simulation.run_for(seconds(60));
+    assert!(list_queue(&simulation, 0).is_empty());
+    wait_until_queued(&mut simulation, seconds(60), &[0], &[&edit]);
 }

@@ -125,7 +125,7 @@ fn peer_that_lost_its_stored_marker_too_revokes_the_spam_again() {
 
 #[test]
 fn rollback_after_lost_frames_revokes_no_earlier_edit_that_arrived_again() {
-    for is_restarted in [false, true] {
+    for (is_restarted, is_marker_lost) in [(false, false), (true, false), (true, true)] {
         let mut simulation = start_members();
         let snapshot = simulation.take_snapshot(0);
         let edits = sign_successors(&simulation, VANDAL, VANDAL, 1..2);
@@ -148,7 +148,7 @@ fn rollback_after_lost_frames_revokes_no_earlier_edit_that_arrived_again() {
             simulation.restore(0, &snapshot);
             for (table, rows) in tables.into_iter().zip(rows) {
                 for (key, value) in rows {
-                    let value = Some(value);
+                    let value = Some(value).filter(|_| !is_marker_lost || key != b"disk_marker");
                     let sequence = store.write(Write::Metadata { table, key, value });
                     store.commit(sequence);
                 }
@@ -171,7 +171,7 @@ fn rollback_after_lost_frames_revokes_no_earlier_edit_that_arrived_again() {
         let result = receiver.try_recv().unwrap();
         assert!(
             matches!(&result, Err(error) if error.to_string().contains("--trust-timestamps")),
-            "is_restarted {is_restarted}: {result:?}"
+            "is_restarted {is_restarted}, is_marker_lost {is_marker_lost}: {result:?}"
         );
     }
 }
