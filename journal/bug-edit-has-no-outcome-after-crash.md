@@ -1,12 +1,15 @@
-# Open: an edit has no outcome after a crash, although a peer has its parent
+# An edit had no outcome after a crash, although a peer had its parent
 
-**Found by.** The seed sweep, with seeds 9109738 and 7047534.
+**Found by.** The seed sweep, with seeds 9109738 and 7047534. It was not tried on real processes.
 
 **Symptom.** A peer signed an edit on a version that was not yet on its disk, and was killed. The outcome of that edit stayed null.
 
-**Cause.** The crash lost the parent. The peer's requests for history were exhausted without it. The edit then counted as applied, and a peer does not request
-the parent of an applied edit again.
+**Cause.** The crash lost the parent. The peer's requests for history were exhausted without it, during a partition. The edit then counted as applied, and
+nothing requested the parent of an applied edit again.
 
-**Fix.** None was tried.
+**Fix.** A row records each edit that becomes applied without its parent, and the peer requests those parents until they arrive. Requesting them in each
+examination was rejected: a parent that is lost for good would delay every later merge of that video by 23 s.
+Cost: up to 8 lookups per round while a parent is missing. The delay between rounds grows from 30 s to an hour. An edit that an earlier build left in this state has no row.
 
-**Test.** `edit_has_an_outcome_after_a_crash_in_seed_9109738` and `edit_has_an_outcome_after_a_crash_in_seed_7047534` are expected to fail. They depend on the protocol's exact schedule.
+**Test.** `parent_of_an_applied_edit_is_fetched_once_its_holder_returns`, `edit_has_an_outcome_after_a_crash_in_seed_9109738` and
+`edit_has_an_outcome_after_a_crash_in_seed_7047534`.

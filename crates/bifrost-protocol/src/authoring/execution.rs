@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::ancestry::{FetchedHistory, Node};
 use super::examination::{Examination, ExaminationError, Examiner};
+use super::missing_parents::list_edits_without_parent;
 use super::rebase::Plan;
 use super::schedule::{Scan, ScanPage};
 use super::table::{EditFilter, Entry, State, make_examined_rank_write};
@@ -59,12 +60,19 @@ impl Authoring {
                     key,
                     fetched: &fetched,
                 };
-                (key, examiner.examine_video())
+                let result = examiner.examine_video();
+                let updates = result.iter().flat_map(|examination| &examination.updates);
+                let ids =
+                    list_edits_without_parent(&*reader, &fetched, updates.map(|(entry, _)| entry));
+                (key, result, ids)
             };
             context.spawn_job(
                 move || Vec::from_iter(batch.into_iter().map(examine_video)),
                 |this: &mut Self, context, results| {
-                    for (key, result) in results {
+                    for (key, result, ids_without_parent) in results {
+                        for id in &ids_without_parent {
+                            this.track_missing_parent(context, id);
+                        }
                         this.handle_examination(context, key, result);
                     }
                     this.schedule.finish_batch();

@@ -10,6 +10,7 @@ mod examination;
 mod execution;
 mod imported_edits;
 mod losing_branch;
+mod missing_parents;
 mod notification;
 mod outcome;
 mod own_edit;
@@ -35,6 +36,7 @@ use crate::message::Violation;
 use crate::runtime::{AuthoringTimer, Component, Timer};
 use crate::store::StoreError;
 use crate::{Context, Event};
+use missing_parents::MissingParents;
 use notification::{WinnerLog, compute_revocation_digest};
 pub use outcome::{Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
 pub use own_edit::check_own_headers;
@@ -64,6 +66,7 @@ pub(crate) struct Authoring {
     schedule: Schedule,
     is_job_running: bool,
     winner_log: WinnerLog,
+    missing_parents: MissingParents,
     revocation_digest: Option<blake3::Hash>,
     /// The same for the revocations whose target has this peer's key.
     own_revocation_digest: Option<blake3::Hash>,
@@ -154,6 +157,7 @@ impl Component for Authoring {
             let after_position = checkpoint.position;
             (self.schedule).add_scan(Scan::Changes { after_position });
             self.apply_roles_to_authoring(context);
+            self.schedule_parent_round(context);
             if self.revocation_digest.is_some() {
                 // The change order does not list the videos that lost their winner.
                 self.schedule_absence_scan(context);
@@ -169,6 +173,7 @@ impl Component for Authoring {
     fn handle_timer(&mut self, context: &mut Context, timer: AuthoringTimer) {
         match timer {
             AuthoringTimer::Examine => self.compare_logged_winners(context),
+            AuthoringTimer::RequestParents => self.start_parent_round(context),
             AuthoringTimer::ScanIndexes if std::mem::take(&mut self.is_full_scan_due) => {
                 self.is_full_scan_running = true;
                 (self.schedule).add_scan(Scan::Index(EditFilter::All, Vec::new()));

@@ -8,7 +8,7 @@ use bifrost_record::{
 };
 
 use super::ancestry::{Ancestry, FetchedHistory};
-use super::table::{Entry, MergeRecord, State, read_fetched_parent};
+use super::table::{Entry, MergeRecord, State, read_parent};
 use crate::decisions::read_review_decision;
 use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader, Write};
@@ -81,8 +81,7 @@ impl OwnEdit {
             is_merge_outdated: entry.state != State::Closed
                 && merge_record.has_revoked_successor(reader, roles),
             merge_record,
-            parent: (edit.parent().and_then(read_edit))
-                .or_else(|| read_fetched_parent(reader, &edit)),
+            parent: read_parent(reader, &edit),
             edit,
             last_reapplication,
             decision,

@@ -10,6 +10,7 @@
 //! | `5`, edit id | a fetched parent of an own edit |
 //! | `6`, edit id | the successors for which its resolution left out a part |
 //! | `7`, edit id | the successors for which a preview of its resolution left out a part |
+//! | `8`, edit id | empty; the parent of this applied edit is still requested |
 
 use bifrost_record::{Edit, EditId, Field, Rank, RecordId, VerifiedEdit, VideoKey, decode, encode};
 use serde::de::DeserializeOwned;
@@ -26,6 +27,7 @@ const MERGE_RECORD_PREFIX: u8 = 4;
 const PARENT_PREFIX: u8 = 5;
 const SUCCESSORS_PREFIX: u8 = 6;
 const PREVIEW_SUCCESSORS_PREFIX: u8 = 7;
+const MISSING_PARENT_PREFIX: u8 = 8;
 
 /// The successors for which a text lacks a part of an own edit.
 #[derive(Clone, Copy)]
@@ -292,10 +294,13 @@ pub(super) fn make_examined_rank_write(key: VideoKey, rank: Option<Rank>) -> Wri
     make_write(make_video_key(VIDEO_PREFIX, key), Some(encode(&rank)))
 }
 
-pub(super) fn read_fetched_parent(
-    reader: &dyn StoreReader,
-    child: &VerifiedEdit,
-) -> Option<VerifiedEdit> {
+/// Returns the stored or fetched parent of the own edit `child`.
+pub(super) fn read_parent(reader: &dyn StoreReader, child: &VerifiedEdit) -> Option<VerifiedEdit> {
+    (reader.get_edit(&child.parent()?).ok().flatten())
+        .or_else(|| read_fetched_parent(reader, child))
+}
+
+fn read_fetched_parent(reader: &dyn StoreReader, child: &VerifiedEdit) -> Option<VerifiedEdit> {
     let parent: Edit = read_value(reader, &make_parent_key(&child.parent()?)).ok()??;
     parent
         .restore_from_storage(child.get_headers().community)
@@ -305,6 +310,23 @@ pub(super) fn read_fetched_parent(
 /// As a stored version, `parent` would count as having arrived now in the period of a rollback.
 pub(super) fn make_fetched_parent_write(parent: &VerifiedEdit) -> Write {
     make_write(make_parent_key(&parent.id()), Some(encode(&**parent)))
+}
+
+pub(super) fn make_missing_parent_write(id: &EditId, is_missing: bool) -> Write {
+    let key = [&[MISSING_PARENT_PREFIX], &id.0[..]].concat();
+    make_write(key, is_missing.then(Vec::new))
+}
+
+/// Lists up to `limit` of the edits whose parent is still requested, from the id `cursor` on.
+pub(super) fn list_missing_parent_rows(
+    reader: &dyn StoreReader,
+    cursor: &[u8],
+    limit: usize,
+) -> Result<Vec<EditId>, StoreError> {
+    let prefix = [MISSING_PARENT_PREFIX];
+    let rows = reader.list_metadata(Table::Authoring, &[&prefix, cursor].concat(), limit)?;
+    let ids = (rows.iter()).filter_map(|(key, _)| key.strip_prefix(&prefix)?.try_into().ok());
+    Ok(ids.map(RecordId).collect())
 }
 
 impl SuccessorList {

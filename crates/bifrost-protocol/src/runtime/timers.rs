@@ -137,6 +137,7 @@ pub(crate) enum CustodyTimer {
 pub(crate) enum AuthoringTimer {
     Examine,
     ScanIndexes,
+    RequestParents,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -272,9 +272,8 @@ fn member_without_an_edit_supplies_a_generation_in_seed_9107839() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: OutcomeIsTrue")]
 fn edit_has_an_outcome_after_a_crash_in_seed_9109738() {
-    run_seed(9109738, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(9109738, &[]).unwrap();
 }
 
 #[test]
@@ -289,9 +288,8 @@ fn acceptance_keeps_a_part_that_a_revoked_parent_had_in_seed_7055137() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: OutcomeIsTrue")]
 fn edit_has_an_outcome_after_a_crash_in_seed_7047534() {
-    run_seed(7047534, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(7047534, &[]).unwrap();
 }
 
 #[test]

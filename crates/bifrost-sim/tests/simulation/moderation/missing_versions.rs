@@ -73,3 +73,36 @@ fn parent_of_a_recovered_edit_is_fetched_although_an_earlier_parent_is_lost() {
     let report = reader.get_outcome(&chain[3], chain.last()).unwrap();
     assert_eq!(report.map(|report| report.outcome), Some(Outcome::Included));
 }
+
+#[test]
+fn parent_of_an_applied_edit_is_fetched_once_its_holder_returns() {
+    for is_restarted in [false, true] {
+        let mut simulation = start_community(SimulationConfig::with_members(1, 5));
+        let mut chain = Vec::<VerifiedEdit>::new();
+        for (index, author) in [1, AUTHOR, 3].into_iter().enumerate() {
+            let mut body =
+                (chain.last()).map_or_else(|| make_body("Title"), |edit| edit.body.clone());
+            body.tags.push(format!("tag{index}"));
+            chain.push(sign_edit(&simulation, author, chain.last(), body));
+        }
+        // Only peer 1 has the parent.
+        simulation.partition(&[vec![1], vec![0, AUTHOR, 3, 4]]);
+        for (receiver, index) in [(1, 0), (1, 2), (AUTHOR, 1), (AUTHOR, 2)] {
+            let edit = Edit::clone(&chain[index]);
+            (simulation.call(receiver, |peer| peer.submit_foreign_edit(edit).map(drop))).unwrap();
+        }
+        let read_outcome = |simulation: &Simulation| {
+            let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+            (reader.get_outcome(&chain[1], chain.last()).unwrap()).map(|report| report.outcome)
+        };
+        simulation.run_for(seconds(600));
+        assert_eq!(read_outcome(&simulation), None);
+        if is_restarted {
+            simulation.stop(AUTHOR);
+            simulation.start(AUTHOR);
+        }
+        simulation.heal();
+        simulation.run_for(seconds(600));
+        assert_eq!(read_outcome(&simulation), Some(Outcome::Included));
+    }
+}
