@@ -86,6 +86,8 @@ fn is_rejected_under_block(source: &RecordSource, target: Target, part: &SignedP
         .filter_map(|id| roles.get_revocation(&id)))
     .any(|status| {
         status.revocation.from_ms == 0
+            // Only the owner's blocks cover fixes.
+            && (!part.kind.needs_moderator() || status.revocation.issuer == roles.get_owner())
             && !matches!(
                 status.revocation.command,
                 RevocationCommand::Rollback { .. }

@@ -171,10 +171,3 @@ fn conflicting_edit_reaches_review_after_the_reapplication_of_its_successor_and_
         "known issue: an unmerged parent of a reapplied edit counts as applied"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: RevocationMatchesCommand")]
-fn owners_block_keeps_a_fix_whose_reapplication_was_rejected_in_seed_7007346() {
-    bifrost_sim::seed_sweep::run_seed(7007346, &[])
-        .unwrap_or_else(|violation| panic!("known issue: {violation}"));
-}

@@ -154,3 +154,38 @@ fn blocked_guests_edit_reaches_review_if_only_its_custodians_hold_it() {
         wait_until_queued(&mut simulation, seconds(600), &[0, 1], &[&edit]);
     }
 }
+
+#[test]
+fn owners_block_keeps_a_held_fix_that_another_moderators_block_omits() {
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 3, 3, 1).with_catalog(1));
+    simulation.partition(&[vec![0], vec![REVIEWER], (MODERATOR..=GUEST).collect()]);
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Outranked", false);
+    submit_fix(&mut simulation, 0, 0, "Video 0", true);
+    simulation.run_for(seconds(10));
+    simulation.partition(&[vec![REVIEWER], [0].into_iter().chain(2..=GUEST).collect()]);
+    simulation.wait_until(seconds(600), "the reapplication", |simulation| {
+        !super::review::list_queue(simulation, 0).is_empty()
+    });
+    let reapplication = super::review::list_queue(&simulation, 0).remove(0).edit;
+    assert_eq!(reapplication.original(), Some(fix.id()));
+    super::decisions::decide_review(&mut simulation, 0, &reapplication, false).unwrap();
+    (simulation.call(0, |peer| peer.set_role(fix.author(), Role::Member))).unwrap();
+    let records = simulation.get_peer(0).get_roles().get_records().clone();
+    for record in records.values().chain(records.values()) {
+        let record = bifrost_record::AuthorityRecord::clone(record);
+        let _ = simulation.call(REVIEWER, |peer| peer.submit_authority_record(record));
+    }
+    let target = get_target(&simulation, MODERATOR);
+    for issuer in [REVIEWER, 0] {
+        (simulation.call(issuer, |peer| peer.block_target(target, ""))).unwrap();
+        simulation.heal();
+        simulation.run_for(seconds(120));
+        let validity = simulation.get_peer(0).get_roles().check_edit(&fix);
+        assert_eq!(validity, bifrost_record::Validity::Valid, "issuer {issuer}");
+    }
+}
+
+#[test]
+fn owners_block_keeps_a_fix_whose_reapplication_was_rejected_in_seed_7007346() {
+    bifrost_sim::seed_sweep::run_seed(7007346, &[]).unwrap();
+}
