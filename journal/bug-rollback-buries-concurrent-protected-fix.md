@@ -9,9 +9,17 @@ fix kept their rank, and so buried the other fix. Its author had it as a conflic
 [go on citing](bug-moderator-rollback-deletes-later-honest-edits.md) the revoked fix.
 
 **Fix.** Before it permits a citation on a video that has had a protected fix, the owner's peer asks its neighbors for their best other version.
-That adds lookups to such a rollback and its preview. A fix that no neighbor holds stays a conflict of its author.
+That adds lookups to such a rollback and its preview.
 
-**Still open.** Seed 8001562 shows that remainder, as read from its log: the other fix was across a partition during the rollback. The owner's peer cannot know of it, and
-permitting no citation at all would delete honest edits again. No other fix was tried.
+**Second fix.** Seed 8001562 showed the remainder: the other fix was across a partition during the rollback. The owner's peer cannot know of it then, and
+permitting no citation at all would delete honest edits again. Now each holder of such a fix reports it to the moderators, with the messages for omitted edits. The owner's peer
+follows the parents of the rolled-back fix, and fetches those that it lacks. If they skip the reported fix, it signs a supplement that lists the rolled-back one. The citing edits
+then go to review, as if the rollback had known the fix. No format and no rule of validity changes.
 
-**Test.** `rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_the_owner_lacks`. `rollback_in_a_partition_buries_no_concurrent_fix_in_seed_8001562` is expected to fail.
+I rejected a repetition of the fix by its author's peer: with a new `fix_time`, it could outrank a later decision that no person has seen. I also rejected
+a supplement on a gap in the history, because a fix that was unprotected on purpose looks the same there.
+
+Cost: the fix stays buried until the owner's peer is online. A holder that lacks the parent of the rolled-back fix keeps offering an ancestor, at most every 10 minutes.
+The sweep's check of supplements now also permits a fix that the rollback covers, if the issuer is the owner and the fix outranks a concurrent protected one.
+
+**Test.** `rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_the_owner_lacks`. `rollback_in_a_partition_buries_no_concurrent_fix`, and the other tests of `moderation::buried_fixes`.

@@ -137,7 +137,7 @@ pub(crate) enum PeerEvent {
     ReviewNeeded(VerifiedEdit),
     /// The video's winner builds on a revoked edit that would otherwise need a review.
     AppliedEditFound(VideoKey),
-    /// A revoked list may omit this stored edit.
+    /// A revoked list may omit this stored edit, or a fix whose citation buries it.
     OmittedEditFound(VerifiedEdit),
 
     // For `routing`.

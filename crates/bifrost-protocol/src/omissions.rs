@@ -9,6 +9,7 @@ use bifrost_record::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::buried_fixes::find_outranked_fix;
 use crate::store::{StoreError, StoreReader};
 
 /// Limit on the supplements of one rollback command. Its targets can sign omitted edits at any time.
@@ -136,14 +137,16 @@ fn find_withheld_part(
         .then_some((entry, extension))
 }
 
-/// Lists the stored edits of `key` whose endorsements a rollback covers without listing their changes.
+/// Lists the stored edits of `key` whose endorsements a rollback covers without listing their changes,
+/// and the protected fix that a citation can bury.
 pub(crate) fn list_omitted_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     key: VideoKey,
 ) -> Result<Vec<VerifiedEdit>, StoreError> {
-    let mut versions = Vec::new();
+    let (mut versions, mut has_anchor) = (Vec::new(), false);
     reader.visit_versions(key, &mut |version| {
+        has_anchor |= version.rank.anchor.is_some();
         if find_unlisted_change(roles, version.get_headers()).is_some() {
             versions.push(version);
         }
@@ -152,7 +155,12 @@ pub(crate) fn list_omitted_edits(
             false => ControlFlow::Break(()),
         }
     })?;
+    let fix = match has_anchor {
+        true => find_outranked_fix(reader, roles, key, usize::MAX)?,
+        false => None,
+    };
     Ok((versions.iter())
         .filter_map(|version| read_version(reader, version).ok())
+        .chain(fix)
         .collect())
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod absence;
 pub(crate) mod arrivals;
+pub(crate) mod buried_fixes;
 pub(crate) mod checkpoint;
 pub(crate) mod clock_steps;
 mod corruption_recovery;
@@ -207,6 +208,9 @@ impl Context {
             return Ok(Acceptance::AlreadyWinner);
         }
         self.stage_history(edit);
+        if edit.rank().anchor.is_some() && edit.rank().anchor < winner.rank().anchor {
+            self.push_event(PeerEvent::OmittedEditFound(edit.clone()));
+        }
         Ok(Acceptance::Superseded { winner })
     }
 
@@ -262,6 +266,7 @@ impl Context {
             }
         });
         self.notify_winner_staged(&edit);
+        self.report_buried_fix(&edit);
         edit
     }
 

@@ -2,8 +2,10 @@
 //!
 //! Every holder offers their entries to the moderators that it meets. Thousands of peers can hold an
 //! edit that was in flight during a rollback, so only its author, endorser and custodians search for one.
+//! A buried protected fix is reported in the same way. Only the owner can act on it, so other
+//! moderators pass it on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{
@@ -14,12 +16,14 @@ use serde::{Deserialize, Serialize};
 
 use super::submission::ROUND_BACKOFF;
 use super::{MAX_OFFER_COUNT, Moderation, ModerationMessage, ModerationTimer, OMISSION_PREFIX};
+use crate::catalog::buried_fixes::{Burial, MAX_REVOKED_ANCHOR_COUNT};
+use crate::collections::push_bounded;
 use crate::decisions::make_review_key;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::omissions::{ListExtension, find_omission};
 use crate::routes::PeerRoute;
-use crate::runtime::Timer;
+use crate::runtime::{Callback, Timer};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::store::Table;
 use crate::{Context, Instant};
@@ -32,6 +36,8 @@ const MAX_REPORTED_COUNT: usize = 1000;
 const BATCH_DELAY: Duration = Duration::from_secs(3);
 /// The time in which a member that shows a withheld edit passes it on. Only then is it revoked.
 const WITHHELD_DELAY: Duration = Duration::from_secs(120);
+/// Limit on [`OmissionState::fetched_parents`].
+const MAX_FETCHED_PARENT_COUNT: usize = 4 * MAX_REVOKED_ANCHOR_COUNT;
 const OFFER_TIMER: Timer = Timer::Moderation(ModerationTimer::OfferOmissions);
 const EXTENSION_TIMER: Timer = Timer::Moderation(ModerationTimer::ExtendLists);
 
@@ -43,6 +49,34 @@ pub(super) struct OmissionState {
     next_key: Option<Vec<u8>>,
     round_count: u32,
     batches: BTreeMap<ListExtension, Batch>,
+    /// The latest results of the owner's lookups of a [`Burial::missing_id`].
+    fetched_parents: VecDeque<VerifiedEdit>,
+}
+
+/// Why an edit is reported.
+struct Report {
+    /// Names the edit in offers. Without `burial`, it is also what `extension` lists.
+    entry: IdPrefix128,
+    extension: ListExtension,
+    burial: Option<Burial>,
+}
+
+impl OmissionState {
+    fn find_report(&self, context: &Context, edit: &VerifiedEdit) -> Option<Report> {
+        if let Some((entry, extension)) = find_omission(&context.roles, edit.get_headers()) {
+            return Some(Report {
+                entry,
+                extension,
+                burial: None,
+            });
+        }
+        let burial = context.find_burial(edit, &self.fetched_parents)?;
+        Some(Report {
+            entry: burial.entry,
+            extension: burial.extension,
+            burial: Some(burial),
+        })
+    }
 }
 
 /// The reported edits of one extension, by their entries.
@@ -60,21 +94,26 @@ struct OmissionRow {
 }
 
 impl OmissionRow {
-    /// Returns the edit and its extension, unless the edit is no longer stored or omitted.
-    fn read_edit(&self, context: &Context) -> Option<(Edit, ListExtension)> {
+    /// Returns the edit and its report, unless the edit is no longer stored or omitted.
+    fn read_edit(
+        &self,
+        context: &Context,
+        state: &OmissionState,
+    ) -> Option<(VerifiedEdit, Report)> {
         let stored = context.reader.get_edit(&self.id).ok()??;
         let edit = Edit {
             endorsement: self.endorsement.clone(),
             ..Edit::clone(&stored)
         };
-        let (_, extension) = find_omission(&context.roles, edit.to_headers(&context.community))?;
+        let edit = edit.restore_from_storage(&context.community).ok()?;
+        let report = state.find_report(context, &edit)?;
         let is_shown = || {
             let winner = context
                 .reader
                 .get_winner(edit.header.payload.video.compute_key());
             matches!(winner, Ok(Some(winner)) if winner.id() == self.id && winner.endorsement == edit.endorsement)
         };
-        (extension.rollback.is_some() || is_shown()).then_some((edit, extension))
+        (report.extension.rollback.is_some() || is_shown()).then_some((edit, report))
     }
 }
 
@@ -99,13 +138,24 @@ fn can_extend_lists(context: &Context) -> bool {
 }
 
 impl Moderation {
-    /// Offers the entry of the stored `edit` until a list has it.
+    /// Offers the entry of `edit` until a list has it. Unless `edit` is buried, it must be stored.
     pub(crate) fn add_omitted_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
-        let Some((entry, _)) = find_omission(&context.roles, edit.get_headers()) else {
+        let Some(Report { entry, burial, .. }) = self.omissions.find_report(context, edit) else {
             return;
         };
         let key = make_omission_key(entry);
-        if context.reader.get_metadata(Table::Review, &key) == Ok(None) {
+        // Any valid edit that builds on a buried fix proves it, but the stored one may be revoked by now.
+        let is_outdated = |value: Vec<u8>| {
+            burial.is_some()
+                && (decode::<OmissionRow>(&value).ok())
+                    .is_none_or(|row| row.read_edit(context, &self.omissions).is_none())
+        };
+        if (context.reader.get_metadata(Table::Review, &key))
+            .is_ok_and(|value| value.is_none_or(is_outdated))
+        {
+            if burial.is_some() {
+                context.stage_history(edit);
+            }
             let row = OmissionRow {
                 entry,
                 id: edit.id(),
@@ -150,17 +200,22 @@ impl Moderation {
         let delay = ROUND_BACKOFF.compute_delay(self.omissions.round_count);
         for (key, value) in rows.into_iter().take(MAX_ENTRY_COUNT) {
             let row = decode::<OmissionRow>(&value).ok();
-            let Some(((edit, extension), row)) =
-                row.and_then(|row| Some((row.read_edit(context)?, row)))
+            let Some(((edit, report), row)) =
+                row.and_then(|row| Some((row.read_edit(context, &self.omissions)?, row)))
             else {
                 context.write_metadata(Table::Review, &key, None);
                 has_progress = true;
                 continue;
             };
             self.omissions.offered_entries.push(row.entry);
-            needs_search |= match extension.rollback {
+            needs_search |= match report.extension.rollback {
+                Some(_) if report.burial.is_some() && can_extend_lists(context) => {
+                    context.peer_id() != context.roles.get_owner()
+                }
                 Some(_) => {
                     context.reader.is_retained(&row.id)
+                        || (report.burial)
+                            .is_some_and(|burial| context.reader.is_retained(&burial.fix_id))
                         || edit.header.payload.author == context.peer_id()
                         || (row.endorsement)
                             .is_some_and(|signed| signed.payload.endorser == context.peer_id())
@@ -168,9 +223,7 @@ impl Moderation {
                 // Nearly all withheld edits are in a kept list by then.
                 None => delay >= WITHHELD_DELAY,
             };
-            if can_extend_lists(context)
-                && let Ok(edit) = edit.restore_from_storage(&context.community)
-            {
+            if can_extend_lists(context) {
                 self.add_to_batch(context, edit);
             }
         }
@@ -243,12 +296,12 @@ impl Moderation {
                     .reader
                     .get_metadata(Table::Review, &make_omission_key(*entry))
                 && let Ok(row) = decode::<OmissionRow>(&value)
-                && let Some((edit, _)) = row.read_edit(context)
+                && let Some((edit, _)) = row.read_edit(context, &self.omissions)
             {
                 self.send_moderation_message(
                     context,
                     route,
-                    ModerationMessage::OmittedEdit(Box::new(edit)),
+                    ModerationMessage::OmittedEdit(Box::new(Edit::clone(&edit))),
                 );
             }
         }
@@ -264,20 +317,50 @@ impl Moderation {
             && context.try_acquire(Resource::ReceivedOmissions, Account::Link(route.link), 1.0)
         {
             let edit = edit.verify(&context.community)?;
+            let report = self.omissions.find_report(context, &edit);
+            if report.is_some_and(|report| report.burial.is_some()) {
+                self.add_omitted_edit(context, &edit);
+            }
             self.add_to_batch(context, edit);
         }
         Ok(())
     }
 
+    /// Reports `edit` again once the ancestor `id` of the winner has arrived.
+    fn fetch_missing_parent(context: &mut Context, edit: VerifiedEdit, id: EditId) {
+        let callback = Callback::new(move |this: &mut Self, context, result| {
+            if let Ok(Some(parent)) = result {
+                let parents = &mut this.omissions.fetched_parents;
+                push_bounded(parents, parent, MAX_FETCHED_PARENT_COUNT);
+                this.add_to_batch(context, edit);
+            }
+        });
+        context.push_event(PeerEvent::VersionNeeded(id, callback));
+    }
+
     fn add_to_batch(&mut self, context: &mut Context, edit: VerifiedEdit) {
+        let Some(Report {
+            entry,
+            extension,
+            burial,
+        }) = self.omissions.find_report(context, &edit)
+        else {
+            return;
+        };
+        let count = match burial.map(|burial| burial.missing_id) {
+            None => extension.count_predecessors(&context.roles),
+            Some(_) if context.peer_id() != context.roles.get_owner() => return,
+            Some(Some(id)) => return Self::fetch_missing_parent(context, edit, id),
+            // The rollback's kept list bounds the number of these supplements.
+            Some(None) => Some(0),
+        };
         let batches = &mut self.omissions.batches;
         if batches
             .values()
             .map(|batch| batch.edits.len())
             .sum::<usize>()
             < MAX_REPORTED_COUNT
-            && let Some((entry, extension)) = find_omission(&context.roles, edit.get_headers())
-            && let Some(count) = extension.count_predecessors(&context.roles)
+            && let Some(count) = count
             && is_revocable(context, &edit, extension)
         {
             let batch = batches.entry(extension).or_insert(Batch {
@@ -302,20 +385,25 @@ impl Moderation {
         }
         let now = context.now;
         // Each extension counts towards the limit of the next one, so it is signed first.
-        if let Some((extension, mut batch)) = batches
+        let due_batch = batches
             .extract_if(.., |_, batch| batch.due_at <= now)
-            .next()
-        {
-            batch.edits.retain(|entry, edit| {
-                find_omission(&context.roles, edit.get_headers()) == Some((*entry, extension))
-                    && is_revocable(context, edit, extension)
-            });
-            if !batch.edits.is_empty() {
-                let entries = batch.edits.into_keys().collect();
+            .next();
+        if let Some((extension, batch)) = due_batch {
+            let entries = Vec::from_iter(batch.edits.iter().filter_map(|(entry, edit)| {
+                let report = self.omissions.find_report(context, edit).filter(|report| {
+                    (report.entry, report.extension) == (*entry, extension)
+                        && is_revocable(context, edit, extension)
+                })?;
+                match report.burial {
+                    Some(burial) => burial.missing_id.is_none().then_some(burial.anchor_id),
+                    None => Some(*entry),
+                }
+            }));
+            if !entries.is_empty() {
                 context.push_event(PeerEvent::ListExtensionNeeded(extension, entries));
             }
         }
-        if !batches.is_empty() {
+        if !self.omissions.batches.is_empty() {
             context.set_timer(EXTENSION_TIMER, BATCH_DELAY);
         }
     }

@@ -322,14 +322,17 @@ impl Oracle {
             .then(|| self.is_in_coverage(part, coverage))
     }
 
-    /// Returns whether the revocation `id`, if it is in force, lists only changes among `change_ids`.
+    /// Returns whether the revocation `id`, if it is in force, lists only changes among `change_ids`, and
+    /// fixes among `fix_ids`.
     pub fn lists_only_changes(
         &self,
         id: RecordId,
         change_ids: impl Iterator<Item = EditId>,
+        fix_ids: impl Iterator<Item = EditId>,
     ) -> bool {
         let entries = change_ids
             .map(|id| derive_entry("bifrost endorsed change", id))
+            .chain(fix_ids.map(IdPrefix128::from))
             .collect();
         (self.coverages.iter())
             .all(|coverage| coverage.id != id || coverage.revoked_ids.is_subset(&entries))

@@ -262,7 +262,8 @@ fn check_revoked_endorsement(
 }
 
 /// Requires that the supplement `id` has no interval, and lists only changes with an endorsement that
-/// `rollback` covers.
+/// `rollback` covers. The owner may also list a protected fix that `rollback` covers, if that
+/// outranks a protected fix on which it does not build.
 fn check_supplement(
     ledger: &Ledger,
     id: RecordId,
@@ -277,8 +278,26 @@ fn check_supplement(
                 .is_some_and(|part| oracle.is_covered_by(&part, rollback) == Some(true))
         })
         .map(|copy| copy.edit.get_change_id());
+    let is_anchor = |copy: &&EditCopy| copy.rank.0.is_some_and(|(_, id)| id == copy.edit.id());
+    let outranks_concurrent_fix = |copy: &&EditCopy| {
+        (ledger
+            .list_video_copies(copy.edit.video())
+            .filter(is_anchor))
+        .any(|fix| {
+            fix.rank < copy.rank
+                && (ledger.list_ancestors(Some(copy))).all(|ancestor| ancestor.rank != fix.rank)
+        })
+    };
+    let fix_ids = (ledger.videos.keys())
+        .filter(|_| revocation.issuer == ledger.keys[0])
+        .flat_map(|video| ledger.list_video_copies(*video))
+        .filter(is_anchor)
+        .filter(|copy| oracle.is_covered_by(&copy.headers[0].0, rollback) == Some(true))
+        .filter(outranks_concurrent_fix)
+        .map(|copy| copy.edit.id());
     require!(
-        revocation.until_ms <= revocation.from_ms && oracle.lists_only_changes(id, change_ids),
+        revocation.until_ms <= revocation.from_ms
+            && oracle.lists_only_changes(id, change_ids, fix_ids),
         RevocationMatchesCommand,
         "{revocation:?} covers more than the changes that its rollback has revoked"
     );

@@ -3,6 +3,7 @@
 mod accepted_edits;
 mod allowance;
 mod blocks;
+mod buried_fixes;
 mod command_effects;
 mod command_pairs;
 mod decision_replication;

@@ -1,0 +1,158 @@
+//! Edits that cite a rolled-back fix bury no concurrent protected fix that the owner lacked.
+
+use bifrost_record::{RecordId, RevocationCommand};
+
+use super::merging::{add_tag, get_body};
+use super::review::{list_queue, wait_until_queued};
+use super::revocations::{roll_back_key, wait_until_titles};
+use super::*;
+
+const TARGET: usize = 1;
+const FIX_AUTHOR: usize = 2;
+const OWNER_SIDE: [usize; 5] = [0, TARGET, 3, 4, 5];
+const AUTHOR_SIDE: [usize; 4] = [FIX_AUTHOR, 6, 7, 8];
+
+fn start_with_three_moderators() -> Simulation {
+    start_community(SimulationConfig::with_roles(1, 3, 6, 0).with_catalog(1))
+}
+
+/// Protects and unprotects video 0 at peer `index`.
+fn toggle_protection(simulation: &mut Simulation, index: usize, title: &str) {
+    for is_protected in [true, false] {
+        submit_fix(simulation, index, 0, title, is_protected);
+        simulation.run_for(seconds(5));
+    }
+}
+
+/// Rolls back `anchor_count` protected fixes of [`TARGET`], each with an edit that cites it. Returns the last
+/// of those edits and the rollback.
+fn roll_back_cited_fixes(
+    simulation: &mut Simulation,
+    anchor_count: usize,
+) -> (VerifiedEdit, RecordId) {
+    let edits = (0..anchor_count).map(|number| {
+        toggle_protection(simulation, TARGET, "Spam");
+        add_tag(simulation, 3, &format!("tag{number}"))
+    });
+    let edit = Vec::from_iter(edits).pop().unwrap();
+    let id = roll_back_key(simulation, TARGET, false);
+    simulation.run_for(seconds(30));
+    assert!(simulation.is_showing(0, &edit));
+    (edit, id)
+}
+
+/// Signs a protected fix at [`FIX_AUTHOR`], which only `holders` receive.
+fn sign_unreceived_fix(holders: &[usize]) -> Simulation {
+    let mut simulation = start_with_three_moderators();
+    let others = (0..9).filter(|index| !holders.contains(index));
+    simulation.partition(&[others.collect(), holders.to_vec()]);
+    simulation.run_for(seconds(30));
+    submit_fix(&mut simulation, FIX_AUTHOR, 0, "Protected", true);
+    simulation.run_for(seconds(10));
+    simulation
+}
+
+fn list_supplement_ids(simulation: &Simulation) -> Vec<RecordId> {
+    let revocations = simulation.get_peer(0).get_roles().list_revocations();
+    let supplements = revocations.filter(|status| {
+        matches!(
+            status.revocation.command,
+            RevocationCommand::Supplement { .. }
+        )
+    });
+    supplements.map(|status| status.id).collect()
+}
+
+#[test]
+fn rollback_in_a_partition_buries_no_concurrent_fix() {
+    for anchor_count in [1, 3] {
+        let mut simulation = sign_unreceived_fix(&AUTHOR_SIDE);
+        roll_back_cited_fixes(&mut simulation, anchor_count);
+        simulation.heal();
+        wait_until_titles(&mut simulation, &["Protected"]);
+    }
+}
+
+#[test]
+fn fix_is_restored_without_its_author_and_the_citing_edit_goes_to_review() {
+    let mut simulation = sign_unreceived_fix(&AUTHOR_SIDE);
+    let (edit, _) = roll_back_cited_fixes(&mut simulation, 1);
+    [FIX_AUTHOR, 3]
+        .into_iter()
+        .for_each(|index| simulation.stop(index));
+    simulation.heal();
+    wait_until_titles(&mut simulation, &["Protected"]);
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
+}
+
+#[test]
+fn custodians_that_never_showed_the_fix_report_it_after_a_restart() {
+    let mut simulation = sign_unreceived_fix(&[FIX_AUTHOR]);
+    roll_back_cited_fixes(&mut simulation, 1);
+    [0, TARGET]
+        .into_iter()
+        .for_each(|index| simulation.stop(index));
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    assert_eq!(get_title(&simulation, FIX_AUTHOR, 0), "Spam");
+    (FIX_AUTHOR..9).for_each(|index| simulation.kill(index));
+    (3..9).chain([0]).for_each(|index| simulation.start(index));
+    wait_until_titles(&mut simulation, &["Protected"]);
+}
+
+#[test]
+fn owner_that_lost_its_disk_fetches_the_parent_of_the_rolled_back_fix() {
+    let mut simulation = sign_unreceived_fix(&AUTHOR_SIDE);
+    roll_back_cited_fixes(&mut simulation, 2);
+    simulation.wipe(0);
+    simulation.start(0);
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    wait_until_titles(&mut simulation, &["Protected"]);
+}
+
+#[test]
+fn undo_of_the_rollback_or_of_its_supplement_returns_the_citing_edit() {
+    for undoes_rollback in [true, false] {
+        let mut simulation = sign_unreceived_fix(&AUTHOR_SIDE);
+        let (edit, rollback_id) = roll_back_cited_fixes(&mut simulation, 1);
+        simulation.stop(3);
+        simulation.heal();
+        wait_until_titles(&mut simulation, &["Protected"]);
+        let id = match undoes_rollback {
+            true => rollback_id,
+            false => list_supplement_ids(&simulation)[0],
+        };
+        (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+        simulation.run_for(seconds(900));
+        simulation.wait_until_shown(seconds(0), &edit);
+        assert_eq!(list_supplement_ids(&simulation).len(), 1);
+    }
+}
+
+#[test]
+fn fix_on_which_the_rolled_back_one_builds_revokes_no_citing_edit() {
+    for has_lost_disk in [false, true] {
+        let mut simulation = start_with_three_moderators();
+        toggle_protection(&mut simulation, FIX_AUTHOR, "Protected");
+        // The other side then lacks the parent of the rolled-back fix, and reports its own.
+        simulation.partition(&[OWNER_SIDE.to_vec(), AUTHOR_SIDE.to_vec()]);
+        simulation.run_for(seconds(30));
+        add_tag(&mut simulation, 4, "noir");
+        let (edit, _) = roll_back_cited_fixes(&mut simulation, 2);
+        if has_lost_disk {
+            simulation.wipe(0);
+            simulation.start(0);
+        }
+        simulation.heal();
+        simulation.run_for(seconds(1800));
+        assert_eq!(get_body(&simulation, FIX_AUTHOR), edit.body);
+        assert_eq!(list_supplement_ids(&simulation), []);
+        assert!(list_queue(&simulation, 0).is_empty());
+    }
+}
+
+#[test]
+fn rollback_in_a_partition_buries_no_concurrent_fix_in_seed_8001562() {
+    bifrost_sim::seed_sweep::run_seed(8001562, &[]).unwrap();
+}
