@@ -45,6 +45,14 @@ pub(super) enum Descent {
     Unknown(Node),
 }
 
+/// The reason why [`Ancestry::is_same_series`] has no result.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum MissingVersion {
+    Edit(EditId),
+    /// The parent of this version.
+    Parent(Node),
+}
+
 pub(super) struct Ancestry<'a> {
     reader: &'a dyn StoreReader,
     fetched: &'a FetchedHistory,
@@ -202,6 +210,37 @@ impl<'a> Ancestry<'a> {
             .take_while(|node| Some(node.rank) > fork_rank)
             .take(MAX_ANCESTOR_COUNT)
             .collect()
+    }
+
+    /// Returns whether both edits belong to one series of consecutive losing edits of one author.
+    /// Only then can a merge that names one of them contain the other.
+    pub fn is_same_series(&mut self, ids: [EditId; 2]) -> Result<bool, Box<MissingVersion>> {
+        Ok(
+            ids[0] == ids[1]
+                || self.find_series_start(ids[0])? == self.find_series_start(ids[1])?,
+        )
+    }
+
+    fn find_series_start(&mut self, id: EditId) -> Result<EditId, Box<MissingVersion>> {
+        let mut child = (self.read_merged_node(&id)).ok_or(MissingVersion::Edit(id))?;
+        for _ in 0..MAX_ANCESTOR_COUNT {
+            let Some(id) = child.parent else { break };
+            let parent = (self.read_merged_node(&id)).ok_or(MissingVersion::Parent(child))?;
+            if (parent.author, parent.original) != (child.author, None)
+                || parent.rank >= child.rank
+                || self.is_known_ancestor(&parent.rank)
+            {
+                break;
+            }
+            child = parent;
+        }
+        Ok(child.rank.id)
+    }
+
+    /// Returns whether the version with `rank` is known to be the winner or its ancestor.
+    pub fn is_known_ancestor(&mut self, rank: &Rank) -> bool {
+        let descent = self.find_ancestor(rank, |node| node.rank == *rank);
+        matches!(descent, Descent::Found(_))
     }
 
     pub fn read_body(&self, id: &EditId) -> Option<Body> {

@@ -11,7 +11,9 @@ use bifrost_record::{
     is_change_redundant, is_change_shared, merge_bodies, remove_undone_changes,
 };
 
-use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
+use super::ancestry::{
+    Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, MissingVersion, Node,
+};
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::rebase::{Plan, Rebase, RemainingChange};
 use super::reverts::{
@@ -443,20 +445,20 @@ impl Examiner<'_> {
                 witness,
                 is_concurrent,
             } => {
-                if is_concurrent && self.may_reapply_ancestor(own, transition) {
+                let may_be_undone = is_concurrent && self.may_reapply_ancestor(own, transition)?;
+                if may_be_undone {
                     self.request_accepted_edits(transition)?;
                 }
                 // The text that the edit changed can itself descend from a lower witness.
-                let is_doubtful = is_concurrent
-                    && (witness < *rank || self.may_reapply_ancestor(own, transition));
+                let is_doubtful = is_concurrent && witness < *rank || may_be_undone;
                 // A reapplication can also bring the text that the edit had replaced.
-                let mut is_reversed = || {
+                let is_reversed = || {
                     previous.is_some_and(|previous| {
                         has_replaced_text(own, previous, winner)
                             || self.iter_ancestors(own).skip(1).any(|ancestor| {
                                 has_restored_text(&ancestor.body, own, previous, winner)
                             })
-                    }) && self.may_reapply_ancestor(own, transition)
+                    }) && may_be_undone
                 };
                 (!is_doubtful || was_changed() && !is_reversed()).then_some(witness)
             }
@@ -484,14 +486,13 @@ impl Examiner<'_> {
                 || accepting_id.is_some_and(|id| node.rank.id == id || node.original == Some(id))
         });
         if let Descent::Found(node) = descent {
-            let lacks_shared_change = || {
-                (transition.ancestry.read_body(&node.rank.id))
-                    .is_some_and(|body| self.lacks_shared_change(own, &body))
-            };
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
                 false if node.rank == *rank => make_applied(node.rank),
-                false if lacks_shared_change() && !own.is_included_in(winner) => {
+                false
+                    if self.lacks_shared_change(own, &node, &mut transition.ancestry)
+                        && !own.is_included_in(winner) =>
+                {
                     State::Conflict(ConflictCause::Unauthorized)
                 }
                 false
@@ -575,11 +576,35 @@ impl Examiner<'_> {
         }
     }
 
+    /// Fails if a request may still bring `version`, which the examination of `own` needs.
+    fn request_version(
+        &self,
+        own: &OwnEdit,
+        version: &MissingVersion,
+    ) -> Result<(), ExaminationError> {
+        match *version {
+            MissingVersion::Edit(id) if !self.fetched.is_exhausted => {
+                Err(ExaminationError::MissingBase(id))
+            }
+            MissingVersion::Parent(child) if self.fetched.can_fetch_parent(&child) => {
+                Err(ExaminationError::MissingAncestors {
+                    child: Box::new(child),
+                    min_rank: Box::new(own.entry.rank),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether a version since the last examination may reapply or accept a lost ancestor of `own`.
     /// That could replace the change, although no person has seen it.
-    fn may_reapply_ancestor(&self, own: &OwnEdit, transition: &mut Transition<'_>) -> bool {
+    fn may_reapply_ancestor(
+        &self,
+        own: &OwnEdit,
+        transition: &mut Transition<'_>,
+    ) -> Result<bool, ExaminationError> {
         let (Some(rank), ancestry) = (transition.common_ancestor, &mut transition.ancestry) else {
-            return true;
+            return Ok(true);
         };
         let mut reapplications = ancestry.list_ancestors(Some(rank));
         // The author of an accepted edit that builds on the witness has seen the change.
@@ -598,19 +623,33 @@ impl Examiner<'_> {
                     .is_some_and(|id| !ancestry.read_merged_node(&id).is_some_and(is_above_witness))
         });
         if reapplications.is_empty() {
-            return false;
+            return Ok(false);
         }
-        // A shared reapplication names only the last of its author's edits.
-        let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
-        let is_reapplying = |edit: &VerifiedEdit| {
-            (reapplications.iter()).any(|node| ancestry.may_merge_edit_of(node, edit.author()))
+        let Some(fork_rank) = ancestry.find_common_ancestor(own.entry.rank) else {
+            return Ok(true);
         };
-        fork_rank.is_none_or(|fork_rank| {
-            (self
-                .iter_ancestors(own)
-                .find(|edit| *edit.rank() == fork_rank || is_reapplying(edit)))
-            .is_none_or(|edit| *edit.rank() != fork_rank)
-        })
+        for edit in self.iter_ancestors(own) {
+            if *edit.rank() == fork_rank {
+                return Ok(false);
+            }
+            for node in &reapplications {
+                if !ancestry.may_merge_edit_of(node, edit.author()) {
+                    continue;
+                }
+                // A shared reapplication names only the last edit of its series.
+                for id in node.original.into_iter().chain(node.accepted_id) {
+                    match ancestry.is_same_series([id, edit.get_change_id()]) {
+                        Ok(false) => continue,
+                        Err(version) if !own.is_included_in(transition.winner) => {
+                            self.request_version(own, &version)?
+                        }
+                        _ => {}
+                    }
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Returns the state of `own`, whose reapplication or accepting edit `witness` is an ancestor of
@@ -835,6 +874,7 @@ impl Examiner<'_> {
                 if let Some(fork) = fork_rank.and_then(|rank| ancestry.read_body(&rank.id)) {
                     let lost_ancestors =
                         Vec::from_iter(self.iter_ancestors(own).take(known_ids.len()));
+                    let mut missing_version = None;
                     let fields =
                         list_shared_revert_fields(own, change, &fork, &lost_ancestors, || {
                             remove_merged_changes(
@@ -842,8 +882,12 @@ impl Examiner<'_> {
                                 ancestry,
                                 &versions,
                                 &lost_ancestors,
+                                &mut missing_version,
                             )
                         });
+                    if let Some(version) = missing_version {
+                        self.request_version(own, &version)?;
+                    }
                     if !fields.is_empty() {
                         return Ok(Some(ConflictCause::Overlap(fields)));
                     }
@@ -1001,10 +1045,7 @@ impl Examiner<'_> {
         is_selected: impl Fn(&VerifiedEdit) -> bool,
     ) -> Vec<EditId> {
         self.iter_ancestors(own)
-            .take_while(|edit| {
-                let descent = ancestry.find_ancestor(edit.rank(), |node| node.rank == *edit.rank());
-                !matches!(descent, Descent::Found(_))
-            })
+            .take_while(|edit| !ancestry.is_known_ancestor(edit.rank()))
             .filter(is_selected)
             .map(|edit| edit.get_change_id())
             .collect()
@@ -1095,15 +1136,32 @@ impl Examiner<'_> {
             && check_own_headers(self.roles, accepting_edit) == Validity::Revoked
     }
 
-    /// Returns whether `body` lacks a part of `own` that its last reapplication left out, because the
-    /// parent of that, which is now revoked, had the same change.
-    fn lacks_shared_change(&self, own: &OwnEdit, body: &Body) -> bool {
-        (own.last_reapplication.as_ref())
-            .and_then(|attempt| self.reader.get_edit(&attempt.parent()?).ok()?)
-            .filter(|parent| self.roles.check_edit(parent) == Validity::Revoked)
-            .is_some_and(|parent| {
-                !own.compare_text(body, is_change_included)
-                    && !own.has_remainder(&parent.body, body)
+    /// Returns whether `merge` lacks a part of `own` that a reapplication left out, because its parent
+    /// had the same change. That parent is revoked, or `merge` is an acceptance that does not build on it.
+    fn lacks_shared_change(
+        &self,
+        own: &OwnEdit,
+        merge: &Node,
+        ancestry: &mut Ancestry<'_>,
+    ) -> bool {
+        let read_parent = |attempt: &VerifiedEdit| self.reader.get_edit(&attempt.parent()?).ok()?;
+        let mut parents = Vec::from_iter(
+            (own.last_reapplication.as_ref().and_then(read_parent))
+                .filter(|parent| self.roles.check_edit(parent) == Validity::Revoked),
+        );
+        // A revocation can arrive after the acceptance, and a moderator can hold an earlier attempt.
+        if !own.entry.reapplications.contains(&merge.rank.id) {
+            let attempts =
+                (own.entry.reapplications.iter()).filter_map(|id| self.reader.get_edit(id).ok()?);
+            parents.extend(
+                (attempts.filter_map(|attempt| read_parent(&attempt)))
+                    .filter(|parent| !ancestry.is_known_ancestor(parent.rank())),
+            );
+        }
+        !parents.is_empty()
+            && ancestry.read_body(&merge.rank.id).is_some_and(|body| {
+                !own.compare_text(&body, is_change_included)
+                    && (parents.iter()).any(|parent| !own.has_remainder(&parent.body, &body))
             })
     }
 

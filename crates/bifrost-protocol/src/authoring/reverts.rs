@@ -11,7 +11,7 @@ use bifrost_record::{
     is_change_redundant, merge_bodies, remove_undone_changes,
 };
 
-use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
+use super::ancestry::{Ancestry, MAX_TEXT_BYTES, MissingVersion, Node, count_text_bytes};
 use super::examination::MAX_LOST_ANCESTOR_COUNT;
 
 pub(super) const TEXT_FIELDS: [Field; 2] = [Field::Title, Field::Synopsis];
@@ -147,12 +147,14 @@ impl<'a> RevertFinder<'a> {
 }
 
 /// Returns `winner` without the changes of those `versions` that merge one of `lost_ancestors`.
-/// `versions` are `winner` and its ancestors since the fork.
+/// `versions` are `winner` and its ancestors since the fork. A version's change stays if that cannot
+/// be decided, and `missing_version` is then set.
 pub(super) fn remove_merged_changes(
     winner: &Body,
-    ancestry: &Ancestry<'_>,
+    ancestry: &mut Ancestry<'_>,
     versions: &[Node],
     lost_ancestors: &[VerifiedEdit],
+    missing_version: &mut Option<Box<MissingVersion>>,
 ) -> Body {
     let lost_ids = Vec::from_iter(lost_ancestors.iter().map(|edit| edit.get_change_id()));
     // Only an edit that no version names can be a part of a shared reapplication.
@@ -165,13 +167,20 @@ pub(super) fn remove_merged_changes(
             })
             .map(Node::from),
     );
-    let merges = versions.iter().filter(|node| {
-        node.is_merge_of(&lost_ids)
-            || unnamed_nodes
-                .iter()
-                .any(|lost| node.may_repeat_change(lost))
-    });
+    // Another edit of the same author can make the same change, which no correction has seen.
+    let mut is_repeating = |node: &Node, lost: &Node| {
+        node.is_merge_of(lost.get_merged_id().as_slice())
+            || node.may_repeat_change(lost)
+                && ancestry
+                    .is_same_series([node, lost].map(|node| node.original.unwrap_or(node.rank.id)))
+                    .map_err(|version| missing_version.get_or_insert(version))
+                    .unwrap_or(false)
+    };
+    let merges = Vec::from_iter(versions.iter().filter(|node| {
+        node.is_merge_of(&lost_ids) || unnamed_nodes.iter().any(|lost| is_repeating(node, lost))
+    }));
     merges
+        .into_iter()
         .filter_map(|node| {
             ancestry
                 .read_body(&node.rank.id)

@@ -420,3 +420,26 @@ fn resolution_omits_an_earlier_conflict_that_only_another_author_changed() {
         ("Right", Vec::new())
     );
 }
+
+#[test]
+fn accepted_reapplication_is_a_conflict_if_its_lost_parent_had_a_part_of_the_change() {
+    let mut simulation = start_partition(42);
+    simulation.partition(&[vec![0], vec![2], vec![1, 3, 4, 5, 6, 7, 8, 9]]);
+    let edit = change_body(&mut simulation, 2, |body| {
+        body.title = "Corrected".into();
+        body.tags.push("noir".into());
+    });
+    add_tag(&mut simulation, 1, "noir");
+    simulation.stop(1);
+    simulation.partition(&[vec![0], (1..10).collect()]);
+    simulation.run_for(seconds(120));
+    assert!(get_report(&simulation, &edit).reapplied_as.is_some());
+    extend_branch(&mut simulation, 0, 1);
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).title, "Corrected");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+    simulation.start(1);
+    accept_queued_edits(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}

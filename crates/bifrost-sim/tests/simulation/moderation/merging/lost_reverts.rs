@@ -274,21 +274,136 @@ fn reapplied_removal_outlasts_the_reapplication_of_a_long_offline_branch() {
     assert_removal_is_accounted_for(&simulation, &removal);
 }
 
-#[test]
-#[should_panic(expected = "known issue: an old removal undoes a later addition")]
-fn later_addition_outlasts_an_old_removal_of_the_same_tag() {
-    let mut simulation = start_partition(35);
-    add_tag(&mut simulation, 2, "oscar");
-    change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
-    extend_branch(&mut simulation, 6, 3);
-    heal_partition(&mut simulation);
+/// Lets the addition of a tag by peer 2 and its removal by peer 3 lose. Returns the removal.
+fn lose_addition_and_removal(simulation: &mut Simulation) -> VerifiedEdit {
+    add_tag(simulation, 2, "oscar");
+    let removal = change_body(simulation, 3, |body| drop(body.tags.pop()));
+    extend_branch(simulation, 6, 3);
+    removal
+}
+
+/// Lets peer 2 add the tag again, in an edit that loses to one of `winning_author`.
+fn lose_second_addition(simulation: &mut Simulation, winning_author: usize) -> VerifiedEdit {
     simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
-    let addition = add_tag(&mut simulation, 2, "oscar");
-    extend_branch(&mut simulation, 6, 2);
+    let addition = add_tag(simulation, 2, "oscar");
+    extend_branch(simulation, winning_author, 2);
+    heal_partition(simulation);
+    addition
+}
+
+#[test]
+fn later_addition_outlasts_an_old_removal_of_the_same_tag() {
+    for is_protected in [false, true] {
+        let mut simulation = start_partition(35);
+        let removal = lose_addition_and_removal(&mut simulation);
+        heal_partition(&mut simulation);
+        let addition = lose_second_addition(&mut simulation, if is_protected { 1 } else { 6 });
+        accept_queued_edits(&mut simulation);
+        assert_eq!(
+            [addition, removal].map(|edit| get_outcome(&simulation, &edit)),
+            [Outcome::Reapplied, Outcome::Changed]
+        );
+    }
+}
+
+#[test]
+fn later_addition_outlasts_the_old_removal_of_an_absent_author() {
+    let mut simulation = start_partition(35);
+    let removal = lose_addition_and_removal(&mut simulation);
+    simulation.stop(3);
     heal_partition(&mut simulation);
-    assert!(
-        get_body(&simulation, 0).tags.contains(&"oscar".into())
-            || get_outcome(&simulation, &addition) == Outcome::Conflict,
-        "known issue: an old removal undoes a later addition"
+    let addition = lose_second_addition(&mut simulation, 6);
+    simulation.start(3);
+    simulation.run_for(seconds(120));
+    assert_eq!(
+        [addition, removal].map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Reapplied, Outcome::Conflict]
+    );
+}
+
+#[test]
+fn later_addition_outlasts_an_old_removal_of_a_reapplied_tag() {
+    let mut simulation = start_partition(35);
+    simulation.partition(&[vec![2], vec![0, 3, 4, 5], RIGHT.to_vec()]);
+    let first_addition = add_tag(&mut simulation, 2, "oscar");
+    extend_branch(&mut simulation, 4, 2);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    simulation.run_for(seconds(120));
+    assert_eq!(
+        get_outcome(&simulation, &first_addition),
+        Outcome::Reapplied
+    );
+    change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
+    simulation.stop(3);
+    extend_branch(&mut simulation, 6, 6);
+    heal_partition(&mut simulation);
+    let addition = lose_second_addition(&mut simulation, 6);
+    simulation.start(3);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &addition), Outcome::Reapplied);
+}
+
+/// Lets peer 2 restore the tag on top of its removal, after `title_count` other edits. All lose to a
+/// protected fix. Returns the removal and the restoration, which the stopped peer 3 lacks.
+fn lose_restoration(simulation: &mut Simulation, title_count: usize) -> [VerifiedEdit; 2] {
+    let removal = lose_addition_and_removal(simulation);
+    simulation.partition(&[vec![2], vec![0, 3, 4, 5], RIGHT.to_vec()]);
+    for index in 0..title_count {
+        set_title(simulation, 2, &format!("Later{index}"));
+    }
+    let restoration = add_tag(simulation, 2, "oscar");
+    simulation.stop(2);
+    heal_partition(simulation);
+    extend_branch(simulation, 1, 1);
+    simulation.stop(3);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    assert!(!simulation.get_store(3).has_durable_edit(&restoration));
+    [removal, restoration]
+}
+
+/// Accepts the proposal that reapplies `edit`, if the review queue has one.
+fn accept_reapplication(simulation: &mut Simulation, edit: &VerifiedEdit) {
+    let id = get_report(simulation, edit).reapplied_as;
+    if let Some(id) = id.filter(|id| list_review_ids(simulation).contains(id)) {
+        (simulation.call(0, |peer| peer.decide_review(&id, true, ""))).unwrap();
+    }
+    simulation.run_for(seconds(60));
+}
+
+#[test]
+fn removal_is_changed_by_the_acceptance_of_a_restoration_that_builds_on_it() {
+    for title_count in [0, 5] {
+        let mut simulation = start_partition(37);
+        let edits = lose_restoration(&mut simulation, title_count);
+        // The proposals are then outdated, so a fix accepts them.
+        extend_branch(&mut simulation, 1, 1);
+        simulation.start(3);
+        simulation.run_for(seconds(60));
+        accept_reapplication(&mut simulation, &edits[1]);
+        accept_queued_edits(&mut simulation);
+        assert_eq!(
+            edits.map(|edit| get_outcome(&simulation, &edit)),
+            [Outcome::Changed, Outcome::Reapplied]
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a removal is proposed again over a restoration")]
+fn removal_is_not_proposed_again_over_a_restoration_that_builds_on_it() {
+    let mut simulation = start_partition(37);
+    let [removal, restoration] = lose_restoration(&mut simulation, 0);
+    simulation.start(3);
+    simulation.run_for(seconds(60));
+    let addition = simulation.get_store(2).get_edit(&removal.parent().unwrap());
+    let addition = addition.unwrap().unwrap();
+    for edit in [&addition, &restoration, &removal] {
+        accept_reapplication(&mut simulation, edit);
+    }
+    assert_eq!(
+        [removal, restoration].map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Changed, Outcome::Reapplied],
+        "known issue: a removal is proposed again over a restoration"
     );
 }
