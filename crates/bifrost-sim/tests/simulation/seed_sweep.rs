@@ -282,9 +282,8 @@ fn accepted_edit_is_listed_if_the_version_that_had_it_loses_in_seed_7020631() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: NoSilentLoss")]
 fn acceptance_keeps_a_part_that_a_revoked_parent_had_in_seed_7055137() {
-    run_seed(7055137, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(7055137, &[]).unwrap();
 }
 
 #[test]
