@@ -46,11 +46,10 @@ pub(super) enum Descent {
 }
 
 /// The reason why [`Ancestry::is_same_series`] has no result.
-#[derive(Clone, Copy, Debug)]
 pub(super) enum MissingVersion {
     Edit(EditId),
     /// The parent of this version.
-    Parent(Node),
+    Parent(Box<Node>),
 }
 
 pub(super) struct Ancestry<'a> {
@@ -214,18 +213,19 @@ impl<'a> Ancestry<'a> {
 
     /// Returns whether both edits belong to one series of consecutive losing edits of one author.
     /// Only then can a merge that names one of them contain the other.
-    pub fn is_same_series(&mut self, ids: [EditId; 2]) -> Result<bool, Box<MissingVersion>> {
+    pub fn is_same_series(&mut self, ids: [EditId; 2]) -> Result<bool, MissingVersion> {
         Ok(
             ids[0] == ids[1]
                 || self.find_series_start(ids[0])? == self.find_series_start(ids[1])?,
         )
     }
 
-    fn find_series_start(&mut self, id: EditId) -> Result<EditId, Box<MissingVersion>> {
+    fn find_series_start(&mut self, id: EditId) -> Result<EditId, MissingVersion> {
         let mut child = (self.read_merged_node(&id)).ok_or(MissingVersion::Edit(id))?;
         for _ in 0..MAX_ANCESTOR_COUNT {
             let Some(id) = child.parent else { break };
-            let parent = (self.read_merged_node(&id)).ok_or(MissingVersion::Parent(child))?;
+            let parent = (self.read_merged_node(&id))
+                .ok_or_else(|| MissingVersion::Parent(Box::new(child)))?;
             if (parent.author, parent.original) != (child.author, None)
                 || parent.rank >= child.rank
                 || self.is_known_ancestor(&parent.rank)

@@ -580,15 +580,15 @@ impl Examiner<'_> {
     fn request_version(
         &self,
         own: &OwnEdit,
-        version: &MissingVersion,
+        version: MissingVersion,
     ) -> Result<(), ExaminationError> {
-        match *version {
+        match version {
             MissingVersion::Edit(id) if !self.fetched.is_exhausted => {
                 Err(ExaminationError::MissingBase(id))
             }
             MissingVersion::Parent(child) if self.fetched.can_fetch_parent(&child) => {
                 Err(ExaminationError::MissingAncestors {
-                    child: Box::new(child),
+                    child,
                     min_rank: Box::new(own.entry.rank),
                 })
             }
@@ -641,7 +641,7 @@ impl Examiner<'_> {
                     match ancestry.is_same_series([id, edit.get_change_id()]) {
                         Ok(false) => continue,
                         Err(version) if !own.is_included_in(transition.winner) => {
-                            self.request_version(own, &version)?
+                            self.request_version(own, version)?
                         }
                         _ => {}
                     }
@@ -886,7 +886,7 @@ impl Examiner<'_> {
                             )
                         });
                     if let Some(version) = missing_version {
-                        self.request_version(own, &version)?;
+                        self.request_version(own, version)?;
                     }
                     if !fields.is_empty() {
                         return Ok(Some(ConflictCause::Overlap(fields)));

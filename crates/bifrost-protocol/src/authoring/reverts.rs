@@ -154,7 +154,7 @@ pub(super) fn remove_merged_changes(
     ancestry: &mut Ancestry<'_>,
     versions: &[Node],
     lost_ancestors: &[VerifiedEdit],
-    missing_version: &mut Option<Box<MissingVersion>>,
+    missing_version: &mut Option<MissingVersion>,
 ) -> Body {
     let lost_ids = Vec::from_iter(lost_ancestors.iter().map(|edit| edit.get_change_id()));
     // Only an edit that no version names can be a part of a shared reapplication.
