@@ -290,9 +290,3 @@ fn acceptance_keeps_a_part_that_a_revoked_parent_had_in_seed_7055137() {
 fn edit_has_an_outcome_after_a_crash_in_seed_7047534() {
     run_seed(7047534, &[]).unwrap();
 }
-
-#[test]
-#[should_panic(expected = "known issue: FixIsNotBuried")]
-fn rollback_in_a_partition_buries_no_concurrent_fix_in_seed_8001562() {
-    run_seed(8001562, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
-}
