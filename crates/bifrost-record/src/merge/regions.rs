@@ -108,12 +108,12 @@ impl RegionGroup {
         (self.regions.iter()).any(|region| !diff.find_hunks(region).is_empty())
     }
 
-    /// Returns whether `superset` has each hunk that `diff` has in this group.
+    /// Returns whether `superset` has each hunk that `diff` has in this group, as often and in the
+    /// same order: a diff can have two insertions at one position.
     pub fn is_subset(&self, diff: &TextDiff, superset: &TextDiff) -> bool {
-        (self
-            .regions
-            .iter()
-            .flat_map(|region| diff.find_hunks(region)))
-        .all(|hunk| superset.has_equal_hunk(diff, hunk))
+        self.regions.iter().all(|region| {
+            let mut changes = superset.iter_changes(region);
+            (diff.iter_changes(region)).all(|change| changes.any(|other| other == change))
+        })
     }
 }

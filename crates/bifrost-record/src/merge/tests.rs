@@ -51,6 +51,17 @@ fn changes_of_different_words_both_survive() {
 }
 
 #[test]
+fn final_marks_of_both_sides_merge_equally_in_both_orders() {
+    for ([base, own, other], expected) in [
+        (["Wait", "Wait..", "Wait."], Some("Wait..")),
+        (["What", "What?!", "What!?"], None),
+    ] {
+        assert_eq!(merge_synopses(base, own, other).as_deref(), expected);
+        assert_eq!(merge_synopses(base, other, own).as_deref(), expected);
+    }
+}
+
+#[test]
 fn overlapping_changes_conflict() {
     for [base, own, other] in [
         ["a red boat", "a blue boat", "a green boat"],
@@ -196,6 +207,8 @@ fn largest_repetitive_texts_give_a_valid_result() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
     #[test]
     fn clean_merge_is_symmetric(texts in prop::array::uniform3("[ab .\n語]{0,12}")) {
         let [base, own, other] = &texts;

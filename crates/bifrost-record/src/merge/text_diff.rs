@@ -370,12 +370,18 @@ impl<'a> TextDiff<'a> {
         find_touching_items(&self.hunks, range, |hunk| &hunk.before)
     }
 
+    /// Iterates over the hunks of [`Self::find_hunks`], each as its `before` and its new tokens.
+    pub fn iter_changes(
+        &self,
+        range: &Range<usize>,
+    ) -> impl Iterator<Item = (&Range<usize>, &[&'a str])> {
+        (self.find_hunks(range).iter()).map(|hunk| (&hunk.before, &self.after[hunk.after.clone()]))
+    }
+
     /// Returns whether this diff also has `hunk` of `other`, which has the same `before`.
     pub fn has_equal_hunk(&self, other: &Self, hunk: &Hunk) -> bool {
-        self.find_hunks(&hunk.before).iter().any(|own| {
-            own.before == hunk.before
-                && self.after[own.after.clone()] == other.after[hunk.after.clone()]
-        })
+        (self.iter_changes(&hunk.before))
+            .any(|change| change == (&hunk.before, &other.after[hunk.after.clone()]))
     }
 
     /// Returns the tokens `range` after `hunks`, which must lie within it.
