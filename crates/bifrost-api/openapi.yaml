@@ -205,7 +205,7 @@ paths:
         default: *problem
   /v1/edits/{edit_id}:
     get:
-      summary: The status and the description of an edit; neighbors are asked unless local is true
+      summary: The status and the description of an edit; the review queue and neighbors are asked unless local is true
       parameters: [&edit_id { name: edit_id, in: path, required: true, schema: *id }, *local]
       responses:
         "200": { description: The edit, content: *edit_status }
@@ -241,7 +241,7 @@ paths:
   /v1/merge:
     post:
       summary: Apply the change from base to own on top of other, and publish nothing; null stands for no description
-      description: With edit_id instead of base and own, the result is the text that resolving this stored edit on top of other would publish
+      description: With edit_id instead of base and own, the result is the text that resolving this stored or queued edit on top of other would publish
       requestBody:
         content: { application/json: { schema: { type: object, properties: { base: &optional_text { anyOf: [*text, { type: "null" }] }, own: *optional_text, other: *optional_text, edit_id: *id } } } }
       responses:

@@ -102,7 +102,22 @@ pub(super) async fn find_edit(
     edit.ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))
 }
 
-/// Asks neighbors for a version that this peer does not keep, unless `is_local`.
+/// Returns the edit `id` if it is in the review queue, whose edits need not be stored as versions.
+pub(super) async fn read_queued_edit(
+    state: &ApiState,
+    id: EditId,
+) -> ApiResult<Option<VerifiedEdit>> {
+    state
+        .call(move |peer| {
+            let is_queued = peer
+                .iter_review_ids()
+                .any(|(queued_id, ..)| queued_id == id);
+            is_queued.then(|| peer.get_reviewed_edit(&id).ok())?
+        })
+        .await
+}
+
+/// Unless `is_local`, takes a version that this peer does not keep from its review queue or its neighbors.
 pub(super) async fn fetch_edit(
     state: &ApiState,
     id: EditId,
@@ -110,6 +125,9 @@ pub(super) async fn fetch_edit(
 ) -> ApiResult<Option<VerifiedEdit>> {
     match state.get_reader().get_edit(&id) {
         Ok(None) | Err(StoreError::Corrupt(_)) if !is_local => {
+            if let Some(edit) = read_queued_edit(state, id).await? {
+                return Ok(Some(edit));
+            }
             // A history also lists restorations that no peer stores.
             let restoration = state.get_listed_ids().find_restoration(id);
             let id = restoration.map_or(id, |ids| ids.edit_id);

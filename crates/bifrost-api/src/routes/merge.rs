@@ -14,7 +14,7 @@ use bifrost_record::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::edits::{fetch_edit, find_edit};
+use super::edits::{fetch_edit, find_edit, read_queued_edit};
 use super::history::fetch_page;
 use super::videos::{EditReply, SaveQuery, save_edit};
 use crate::documents::EditStatusDocument;
@@ -312,10 +312,14 @@ async fn merge_descriptions(
     let Some(id) = body.edit_id else {
         return Ok(Json(run_merge(bodies).await?.into()));
     };
-    let edit = (fetch_edit(&state, id, true).await?)
-        .ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))?;
-    // As in `resolve_conflict`, a reapplication stands for its original.
-    let edit = (fetch_edit(&state, edit.get_change_id(), true).await?).unwrap_or(edit);
+    let edit = match read_queued_edit(&state, id).await? {
+        Some(edit) => edit,
+        None => {
+            let edit = find_edit(&state, id, Readable { is_local: true }).await?;
+            // As in `resolve_conflict`, a reapplication stands for its original.
+            (fetch_edit(&state, edit.get_change_id(), true).await?).unwrap_or(edit)
+        }
+    };
     let [.., other] = bodies;
     let versions = fetch_versions(&state, &edit, false).await?;
     let resolution = compute_resolution(&state, edit.clone(), other, versions, false).await?;

@@ -3,6 +3,7 @@
 import {
   fetchDeletion,
   fetchEdit,
+  fetchJson,
   fetchWinner,
   hasStatus,
   isModerator,
@@ -132,8 +133,10 @@ function renderConflict(base, winner, conflictingFields) {
 async function loadDraft(draftKey, editId, wasProtected) {
   const storedDraft = sessionStorage.getItem(draftKey);
   if (storedDraft) return JSON.parse(storedDraft);
-  const edit = await fetchEdit(editId);
-  if (!edit) return null;
+  if (!editId) return null;
+  // This fails for an unavailable edit, because a form without its change would still accept it.
+  /** @type {Version} */
+  const edit = await fetchJson(`/v1/edits/${encodeURIComponent(editId)}`);
   const isProtected = edit.fix ? edit.protected : wasProtected;
   return { base: await fetchEdit(edit.parent), description: edit, summary: edit.summary, isProtected };
 }
@@ -188,15 +191,22 @@ async function loadForm(page) {
 
   /**
    * Moves the form's change on top of `winner`. If the form still has the text of the conflict `editId`, the peer adds
-   * the user's other edits that belong to it.
+   * the user's other edits that belong to it. For an edit in review, it only adds the conflicts that it finds in the history.
    * @param {Version | null} winner @param {string | null} [editId]
    */
   async function rebaseForm(winner, editId) {
     const isWinnerProtected = (winner ?? (await fetchDeletion(page.id)))?.protected;
     const own = fields.getDescription();
-    const change = editId ? { edit_id: editId } : { base: selectText(base ?? deletedBase), own };
-    /** @type {Merge} */
-    const merged = await sendJson("POST", "/v1/merge", { ...change, other: selectText(winner) });
+    /** @param {object} change @returns {Promise<Merge>} */
+    const mergeChange = (change) => sendJson("POST", "/v1/merge", { ...change, other: selectText(winner) });
+    const merged = await mergeChange(
+      editId && !acceptedId ? { edit_id: editId } : { base: selectText(base ?? deletedBase), own },
+    );
+    // That text can omit parts of the edit, and nothing reopens an acceptance. Without `base`, the peer cannot merge.
+    if (editId && acceptedId && base) {
+      const { conflicts } = await mergeChange({ edit_id: editId });
+      merged.conflicts = [...new Set([...merged.conflicts, ...conflicts])];
+    }
     // The reply must not replace what the user typed meanwhile.
     if (JSON.stringify(own) !== JSON.stringify(fields.getDescription())) return rebaseForm(winner);
     setChildren(conflict, renderConflict(base ?? deletedBase, winner, merged.conflicts));
@@ -293,7 +303,7 @@ async function loadForm(page) {
   isProtectChosen = draft?.isProtectChosen ?? false;
   sentTexts = draft?.sentTexts ?? [];
   if (sentTexts.length) previousEditId = draft?.previousEditId;
-  const conflictId = sessionStorage.getItem(draftKey) ? null : resolvedId;
+  const conflictId = sessionStorage.getItem(draftKey) ? null : (resolvedId ?? acceptedId);
   try {
     if (!(await adoptSubmittedEdit()) && base?.edit_id !== winner?.edit_id) await rebaseForm(winner, conflictId);
   } catch (error) {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bifrost_trace::{Role, StopMode};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::scenario::{Scenario, run_scenario};
 use super::webdriver::retry_until_ok;
@@ -72,6 +72,98 @@ fn edit_that_only_neighbors_had_at_a_kill_is_listed_and_saved() -> Result<()> {
             })?;
             browser.press_control("details")?;
             browser.wait_for_text("Saved. These peers keep it")?;
+            Ok(())
+        }],
+    )
+}
+
+/// Queues `proposal` while the owner is offline. The owner then publishes `fix`, and all other peers stop.
+fn queue_proposal_without_holders(scenario: &Scenario, proposal: Value, fix: Value) -> Result<()> {
+    let base = json!({ "title": "Film", "synopsis": "Trains leave early. Music plays softly." });
+    scenario.patch_video(OWNER, 0, base)?;
+    scenario.wait_for_winner(AUTHOR, 0, |winner| winner["title"] == "Film")?;
+    stop_peers(scenario, &[OWNER], StopMode::Term)?;
+    scenario.patch_video(AUTHOR, 0, proposal)?;
+    start_peer_with_window(scenario, OWNER)?;
+    retry_until_ok(|| {
+        let page = scenario.call_api(OWNER, "GET", "/v1/review", None)?;
+        ensure!(page["total_count"] == 1, "{page}");
+        Ok(())
+    })?;
+    scenario.patch_video(OWNER, 0, fix)?;
+    stop_peers(scenario, &[1, 2, 3, 4], StopMode::Term)?;
+    retry_until_ok(|| {
+        let status = scenario.call_api(OWNER, "GET", "/v1/status", None)?;
+        ensure!(status["neighbor_count"] == 0, "{status}");
+        Ok(())
+    })?;
+    scenario.browser.navigate_to_route("/review")
+}
+
+#[test]
+fn form_has_a_queued_proposal_that_no_neighbor_holds() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let proposal = json!({ "title": "Ferry", "tags": ["boats"] });
+            queue_proposal_without_holders(scenario, proposal, json!({ "title": "Fjord" }))?;
+            let browser = &scenario.browser;
+            browser.press_control("Resolve")?;
+            let text = browser.wait_for_text("Reason for the edit")?;
+            ensure!(
+                text.contains("same words of the title."),
+                "the page shows:\n{text}"
+            );
+            browser.press_control("Reapply")?;
+            browser.press_control("Proceed anyway")?;
+            let winner = scenario.wait_for_winner(OWNER, 0, |winner| winner["title"] == "Ferry")?;
+            assert_eq!(winner["tags"], json!(["boats"]));
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn form_of_a_queued_proposal_names_a_field_that_would_repeat_words() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let added_text = "Trains leave early. Music plays softly. Snow falls all night long.";
+            let fixed_text =
+                "Snow silently falls all night long. Trains leave early. Music plays softly.";
+            queue_proposal_without_holders(
+                scenario,
+                json!({ "title": "Ferry", "synopsis": added_text }),
+                json!({ "title": "Fjord", "synopsis": fixed_text }),
+            )?;
+            scenario.browser.press_control("Resolve")?;
+            let text = scenario.browser.wait_for_text("Reason for the edit")?;
+            ensure!(
+                text.contains("of the title and the synopsis."),
+                "the page shows:\n{text}"
+            );
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn unavailable_edit_gets_an_error_instead_of_a_form() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let route = format!(
+                "{}/edit?accept={}",
+                scenario.get_video_route(0),
+                "1".repeat(64)
+            );
+            let text = scenario.show_route(OWNER, &route)?.wait_for_page(|text| {
+                text.contains("edit has the id") || text.contains("Reason for the edit")
+            })?;
+            ensure!(
+                !text.contains("Reason for the edit"),
+                "the page shows:\n{text}"
+            );
             Ok(())
         }],
     )
