@@ -2,7 +2,7 @@
 
 use bifrost_record::{
     Body, EditId, IMPORTED_SUMMARY, PeerId, UPDATED_SUMMARY, VerifiedEdit, VideoId,
-    compute_restoration_id,
+    compute_restoration_id, remove_undone_changes,
 };
 
 use super::text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
@@ -126,10 +126,10 @@ pub(super) fn plan_row(
         }
         body.summary = UPDATED_SUMMARY.to_owned();
     } else if !options.should_overwrite
-        && let (Some(current), Some(base)) = (current, row.base)
+        && let (Some(winner), Some(base)) = (&winner, row.base)
         && let Some(exported) = reader.get_edit(&base).map_err(create_failure)?
         && exported.video() == row.video
-        && !keeps_corrections(&body, &exported.body, current)
+        && !keeps_corrections(reader, &body, &exported, winner)
     {
         return Err(ImportOutcome::Skipped);
     }
@@ -158,21 +158,43 @@ fn is_winner_seen(
         base == *id || base == compute_restoration_id(edit.signed_generation(), id)
     };
     [winner.id(), winner.version_id()].contains(&base)
-        || std::iter::successors(Some(winner.clone()), |edit| {
-            reader.get_edit(&edit.parent()?).ok()?
-        })
-        .take(MAX_CORRECTION_COUNT)
-        .take_while(is_own_update)
-        .find_map(|edit| edit.parent().filter(|id| is_base(&edit, id)))
-        .and_then(|id| reader.get_edit(&id).ok()?)
-        .is_some_and(|exported| keeps_corrections(body, &exported.body, &winner.body))
+        || iter_lineage(reader, winner)
+            .take_while(is_own_update)
+            .find_map(|edit| edit.parent().filter(|id| is_base(&edit, id)))
+            .and_then(|id| reader.get_edit(&id).ok()?)
+            .is_some_and(|exported| keeps_corrections(reader, body, &exported, winner))
 }
 
-/// Returns whether `body` returns no field of `current` to its `exported` text.
-fn keeps_corrections(body: &Body, exported: &Body, current: &Body) -> bool {
-    (body.title != exported.title || body.title == current.title)
-        && (body.tags != exported.tags || body.tags == current.tags)
-        && (body.synopsis != exported.synopsis || body.synopsis == current.synopsis)
+/// Iterates over `winner` and its stored ancestors, up to [`MAX_CORRECTION_COUNT`] versions.
+fn iter_lineage(
+    reader: &dyn StoreReader,
+    winner: &VerifiedEdit,
+) -> impl Iterator<Item = VerifiedEdit> {
+    std::iter::successors(Some(winner.clone()), |edit| {
+        reader.get_edit(&edit.parent()?).ok()?
+    })
+    .take(MAX_CORRECTION_COUNT)
+}
+
+/// Returns whether `body` returns no field, word or tag of `winner` to its text in `exported` or in a
+/// version between the two.
+fn keeps_corrections(
+    reader: &dyn StoreReader,
+    body: &Body,
+    exported: &VerifiedEdit,
+    winner: &VerifiedEdit,
+) -> bool {
+    let current = &winner.body;
+    let keeps_change = |earlier: &Body| {
+        (body.title != earlier.title || body.title == current.title)
+            && (body.tags != earlier.tags || body.tags == current.tags)
+            && (body.synopsis != earlier.synopsis || body.synopsis == current.synopsis)
+            && remove_undone_changes(earlier, current, body).has_equal_text(current)
+    };
+    keeps_change(&exported.body)
+        && iter_lineage(reader, winner)
+            .take_while(|edit| edit.rank() > exported.rank())
+            .all(|edit| keeps_change(&edit.body))
 }
 
 /// Returns whether an import created the description, and only imports of `importer` changed it.

@@ -207,6 +207,45 @@ fn older_export_does_not_revert_the_correction_of_an_imported_description() {
     assert_older_export_is_skipped(&peer);
 }
 
+#[test]
+fn import_reverts_no_later_correction_of_the_same_field() {
+    let synopsis = "Teh crabs hide at dsuk. Gulls circle above.";
+    for is_imported in [false, true] {
+        let peer = TestPeer::start_founder();
+        if is_imported {
+            let text = format!("video_id,title,synopsis\n{VIDEO_ID},Tide,{synopsis}");
+            assert_eq!(import_csv(&peer, &text, &[]), [1, 0, 0]);
+        } else {
+            let body = json!({ "title": "Tide", "synopsis": synopsis, "protect": false });
+            peer.send_json("PUT", VIDEO_PATH, body);
+        }
+        let read_export =
+            || String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
+        let export = read_export();
+        let first_text = export.replace("Teh", "Thee");
+        assert_eq!(import_csv(&peer, &first_text, &[]), [0, 1, 0]);
+        let second_text = read_export().replace("Thee", "The");
+        assert_eq!(import_csv(&peer, &second_text, &[]), [0, 1, 0]);
+        // The first file again, also with a further change, and another copy of its export.
+        for text in [
+            first_text.clone(),
+            first_text.replace("dsuk", "dusk"),
+            export.replace("dsuk", "dusk"),
+        ] {
+            assert_eq!(import_csv(&peer, &text, &[]), [0, 0, 1], "{text}");
+        }
+        // These take nothing back.
+        for word in ["The", "Two"] {
+            let text = export.replace("Teh", word).replace("dsuk", "dusk");
+            assert_eq!(import_csv(&peer, &text, &[]), [0, 1, 0], "{text}");
+        }
+        assert_eq!(import_csv(&peer, &first_text, &["--overwrite"]), [0, 1, 0]);
+        // A new export names the winner, so it can restore any earlier text.
+        let text = read_export().replace("Thee", "Two");
+        assert_eq!(import_csv(&peer, &text, &[]), [0, 1, 0]);
+    }
+}
+
 fn assert_older_export_is_skipped(peer: &TestPeer) {
     let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
     let corrected_export = export.replace("Nigth", "Night");
