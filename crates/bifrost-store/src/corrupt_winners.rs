@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 
 use bifrost_record::VideoKey;
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ pub(crate) struct CorruptWinners {
     directory: PathBuf,
     /// Each with whether the search index lacks its text.
     pub keys: Mutex<BTreeMap<VideoKey, bool>>,
+    /// Whether there may be corrupt winners that no read has met; see [`crate::winner_scan`].
+    pub needs_scan: AtomicBool,
     /// The content of the file.
     saved_keys: Mutex<BTreeMap<VideoKey, bool>>,
 }
@@ -30,6 +33,7 @@ impl CorruptWinners {
         let keys: BTreeMap<_, _> = decode_checksummed(&bytes).unwrap_or_default();
         Self {
             directory: directory.to_owned(),
+            needs_scan: (!keys.is_empty()).into(),
             saved_keys: keys.clone().into(),
             keys: keys.into(),
         }

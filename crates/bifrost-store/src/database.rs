@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bifrost_catalog::store::{
@@ -89,6 +89,7 @@ impl Database {
             && let Entry::Vacant(entry) = self.corrupt_winners.keys.lock().entry(key)
         {
             entry.insert(false);
+            (self.corrupt_winners.needs_scan).store(true, Ordering::Relaxed);
             tracing::warn!(%error, "a stored description is unreadable; fetching it again");
         }
         winner

@@ -41,6 +41,7 @@ mod totals;
 mod transaction;
 mod version_scan;
 mod wal;
+mod winner_scan;
 mod writer;
 
 use std::path::Path;

@@ -17,6 +17,7 @@ use crate::recovery::{Recovery, list_recovered_segments, report_unreadable_secto
 use crate::scrub::Scrub;
 use crate::segment_lengths::SegmentLengths;
 use crate::staging::Shared;
+use crate::winner_scan::WinnerScan;
 
 /// The delay after a failure, and the interval of the check for corruption that a reader found.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,9 +68,11 @@ pub(crate) fn run_maintenance(shared: &Shared) {
         let mut has_failed = false;
         let mut disk_limit = DiskLimit::default();
         let mut scrub = Scrub::new();
+        let mut winner_scan = WinnerScan::new();
         while !shared.state.lock().is_closing {
             disk_limit.update_history_budget(shared);
             scrub.run_step(&shared.database);
+            winner_scan.run_step(&shared.database);
             // After a failure, the next iteration tries again.
             let _ = shared.database.corrupt_winners.save_keys();
             let result = maintenance.run_step();
@@ -258,6 +261,8 @@ impl Maintenance<'_, '_> {
         };
         report_loss();
         database.replace_index(index);
+        (database.corrupt_winners.needs_scan)
+            .fetch_or(recovery.has_lost_frames.get(), Ordering::Relaxed);
         self.unwritten_checkpoint = None;
         engine.totals = checkpoint.totals;
         engine.replay_bytes = 0;

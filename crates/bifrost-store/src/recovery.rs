@@ -75,6 +75,9 @@ pub(crate) fn recover_store(
     let log = Log::new(directory, format.checksum_seed);
     let segments = list_segments(directory)?;
     let last_segment = segments.last().copied().unwrap_or(1);
+    let expected_segments = SegmentLengths::read_file(&log);
+    // This precedes the replay of the write-ahead log, which can restore a segment's length.
+    let is_truncated = expected_segments.find_truncated_segment(&log) != Ok(None);
     let mut appender = Appender::open(&log, last_segment, options.get_segment_bytes())
         .map_err(convert_io_error)?;
     let mut recovery = Recovery {
@@ -83,7 +86,7 @@ pub(crate) fn recover_store(
         options: &options,
         durable_end: appender.end,
         previous_segment_end: appender.previous_segment_end,
-        expected_segments: SegmentLengths::read_file(&log),
+        expected_segments,
         has_lost_frames: false.into(),
         skips_unreadable_frames: true,
     };
@@ -149,7 +152,9 @@ pub(crate) fn recover_store(
     };
     appender.end = recovery.durable_end.max(checkpoint.totals.log_end);
     let mut engine = Engine::new(appender, checkpoint.totals, replay_bytes);
+    let has_lost_frames = recovery.has_lost_frames.get();
     let mut database = Database::new(format.community, log, index);
+    *database.corrupt_winners.needs_scan.get_mut() |= has_lost_frames || is_truncated;
     let dictionaries = load_dictionary_copies(directory).map_err(convert_io_error)?;
     database.codec.add_stored_dictionaries(&dictionaries);
     engine.outdated_format = format.is_outdated().then_some(format);

@@ -263,6 +263,40 @@ fn winner_that_becomes_readable_stays_listed_and_its_repair_keeps_its_arrival_ti
 }
 
 #[test]
+fn all_corrupt_winners_are_listed_after_one_failed_read_or_a_lost_segment() {
+    let mut model = Model::new(9, 2000);
+    let directory = create_store(&mut model, 16 << 20, 1500);
+    for damage in ["zeroed", "truncated", "deleted"] {
+        let copy = copy_store(directory.path());
+        let segment = list_segments(copy.path()).remove(0);
+        match damage {
+            "zeroed" => fs::write(&segment, vec![0; fs::read(&segment).unwrap().len()]).unwrap(),
+            "truncated" => fs::write(&segment, []).unwrap(),
+            _ => fs::remove_file(&segment).unwrap(),
+        }
+        // Reads of this copy tell which winners are corrupt, without listing them in the other.
+        let reference_copy = copy_store(copy.path());
+        let reference = open_store(reference_copy.path(), 16 << 20);
+        let edits = model.winners.values().map(|(_, edit)| edit);
+        let corrupt_edits =
+            edits.filter(|edit| reference.reader.get_winner(&edit.video()).is_err());
+        let expected_keys = Vec::from_iter(corrupt_edits.map(|edit| edit.key()));
+        assert!(expected_keys.len() > 10, "{expected_keys:?}");
+
+        let opened = open_store(copy.path(), 16 << 20);
+        let reader = opened.store.get_reader();
+        if damage == "zeroed" {
+            assert!(reader.get_winner(expected_keys[0]).is_err());
+        }
+        wait_until("all corrupt winners are listed", || {
+            let mut keys = reader.list_corrupt_winners();
+            keys.sort();
+            keys == expected_keys
+        });
+    }
+}
+
+#[test]
 fn corrupt_absence_is_read_from_the_index() {
     let mut model = Model::new(6, 20);
     let directory = create_store(&mut model, u64::MAX, 200);
