@@ -1,4 +1,4 @@
-# Open: an edit that was never merged counts as applied if its successor was reapplied
+# An edit that was never merged counted as applied if its successor was reapplied
 
 **Found by.** A model that tested the fixes of review on real processes.
 
@@ -7,6 +7,8 @@ lacks the second offers it, `accept` answers 409, and `--overwrite` is needed.
 
 **Cause.** A reapplication names only the last edit that it repeats. Holders and the acceptance assume that it repeats all of its author's edits directly below that one.
 
-**Fix.** None was tried, for lack of time. The 409 is new; without that assumption an acceptance [restored removed text](bug-acceptance-of-ancestor-undoes-successor.md), which is worse.
+**Fix.** Without that assumption an acceptance [restored removed text](bug-acceptance-of-ancestor-undoes-successor.md), so it stays unless the texts refute it: the reapplication
+has other words where its original has the change, or has no part of the change. A reapplication with only a part still counts, because a losing successor can have undone the rest.
+So does one whose texts the peer lacks. Cost: an edit that a losing successor of another author had wholly undone can now reach review, as it does without a reapplication.
 
-**Test.** Expected to fail: `conflicting_edit_reaches_review_after_the_reapplication_of_its_successor_and_a_demotion`.
+**Test.** `conflicting_edit_reaches_review_after_the_reapplication_of_its_successor_and_a_demotion`.

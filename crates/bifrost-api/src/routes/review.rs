@@ -22,8 +22,8 @@ use crate::problem::ApiResult;
 use crate::state::ApiState;
 use crate::video_aliases::resolve_alias;
 
-/// Limit on the history requests of one acceptance.
-const MAX_ANCESTOR_PAGE_COUNT: usize = 16;
+/// Limit on the fetched versions that one acceptance keeps, besides the latest page.
+const MAX_KEPT_ANCESTOR_COUNT: usize = 4096;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -110,14 +110,31 @@ async fn list_review_queue(
         .await
 }
 
-/// Fetches the ancestors of the winner that this peer lacks, and that can build on the reviewed `edit`.
-async fn fetch_ancestors(state: &ApiState, edit: &VerifiedEdit) -> ApiResult<Vec<VerifiedEdit>> {
-    let mut ancestors = Vec::new();
-    for _ in 0..MAX_ANCESTOR_PAGE_COUNT {
-        let (reviewed, fetched) = (edit.clone(), ancestors.clone());
-        let gap = state.call(move |peer| peer.find_acceptance_gap(&reviewed, &fetched));
-        let Some((rank, id)) = gap.await? else {
-            break;
+/// Searches the ancestors of the winner for the reviewed `edit`, and adds the result to `input`. Unless
+/// `is_local`, it fetches those that this peer lacks.
+async fn search_ancestors(
+    state: &ApiState,
+    edit: &VerifiedEdit,
+    is_local: bool,
+    input: &mut MergeInput,
+) -> ApiResult<()> {
+    input.ancestors.extend(input.base.clone());
+    if let Some(id) = edit.original() {
+        input
+            .ancestors
+            .extend(fetch_edit(state, id, is_local).await?);
+    }
+    loop {
+        let (reviewed, search, fetched) =
+            (edit.clone(), input.search.clone(), input.ancestors.clone());
+        input.search = (state
+            .call(move |peer| peer.advance_descent_search(&reviewed, search, &fetched)))
+        .await?;
+        if input.search.has_unread_versions() {
+            continue;
+        }
+        let Some((rank, id)) = input.search.get_gap().filter(|_| !is_local) else {
+            return Ok(());
         };
         let query = HistoryQuery {
             key: edit.key(),
@@ -126,11 +143,11 @@ async fn fetch_ancestors(state: &ApiState, edit: &VerifiedEdit) -> ApiResult<Vec
         };
         let page = fetch_page(state, query, HistoryScope::UntilFound(id)).await?;
         if page.versions.iter().all(|version| version.id() != id) {
-            break;
+            return Ok(());
         }
-        ancestors.extend(page.versions);
+        input.ancestors.truncate(MAX_KEPT_ANCESTOR_COUNT);
+        input.ancestors.extend(page.versions);
     }
-    Ok(ancestors)
 }
 
 async fn accept_edit(
@@ -181,9 +198,7 @@ async fn accept_edit(
         if let Some(parent_id) = edit.parent() {
             input.base = fetch_edit(&state, parent_id, is_local).await?;
         }
-        if !is_local {
-            input.ancestors = fetch_ancestors(&state, &edit).await?;
-        }
+        search_ancestors(&state, &edit, is_local, &mut input).await?;
     }
     let decision = run_command(&state, move |peer| {
         let reviewed_id = peer.get_reviewed_edit(&id)?.id();

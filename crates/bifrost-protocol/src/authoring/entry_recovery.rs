@@ -62,7 +62,8 @@ impl Authoring {
             && matches!(Entry::read(&*context.reader, edit.key(), id), Ok(Some(entry)) if entry.state != State::Closed)
         {
             self.update_entry(context, edit.key(), id, |entry| entry.state = State::Closed);
-            self.examine_own_edits(context, edit.key());
+            // A rejection or a revocation keeps the edit in its index.
+            self.handle_own_decision(context, edit.key(), *id);
         }
     }
 

@@ -14,6 +14,7 @@ use bifrost_record::{
 use super::ancestry::{
     Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, MissingVersion, Node,
 };
+use super::lost_reapplications::find_lost_reapplication;
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::rebase::{Plan, Rebase, RemainingChange};
 use super::reverts::{
@@ -114,6 +115,12 @@ impl Examiner<'_> {
         let mut edits = self.load_edits(common_ancestor, is_fork, max_reexamined_count)?;
         if let Some(transition) = &mut transition {
             recover_reapplications(&mut edits, &mut transition.ancestry);
+            for own in &mut edits {
+                let (winner, ancestry) = ((transition.winner, is_fork), &mut transition.ancestry);
+                let id = find_lost_reapplication(own, self.roles, winner, ancestry, self.fetched)?;
+                let reapplications = &mut own.entry.reapplications;
+                reapplications.extend(id.filter(|id| !reapplications.contains(id)));
+            }
         }
 
         let mut examination = Examination::default();
@@ -135,8 +142,8 @@ impl Examiner<'_> {
                         _ => State::Revoked,
                     }
                 }
-                (Some(State::Rejected), Some(transition)) => {
-                    self.resolve_rejected_state(own, is_fork, transition)?
+                (Some(state @ (State::Rejected | State::Waiting)), Some(transition)) => {
+                    self.resolve_reviewed_state(own, state, is_fork, transition)?
                 }
                 (Some(state), _) => state,
                 (None, Some(transition)) => {
@@ -217,22 +224,37 @@ impl Examiner<'_> {
         Ok(parents.map(make_fetched_parent_write).collect())
     }
 
-    /// Returns the state of the rejected `own`, which is applied if the winner descends from a valid attempt.
-    fn resolve_rejected_state(
+    /// Returns the state of `own`, which is rejected or whose last attempt is a proposal. It is applied
+    /// if the winner descends from a valid attempt, and has `imposed_state` otherwise.
+    fn resolve_reviewed_state(
         &self,
         own: &OwnEdit,
+        imposed_state: State,
         is_fork: bool,
         transition: &mut Transition<'_>,
     ) -> Result<State, ExaminationError> {
         let mut gap = None;
-        for rank in own.list_valid_attempts(self.reader, self.roles) {
+        let mut ranks = own.list_valid_attempts(self.reader, self.roles);
+        // A recovered reapplication can be known only as a fetched ancestor.
+        let nodes =
+            (own.get_complete_reapplications().iter()).filter_map(|id| self.fetched.nodes.get(id));
+        ranks.extend(
+            nodes
+                .map(|node| node.rank)
+                .filter(|rank| !self.is_stored(&rank.id)),
+        );
+        // A proposal that builds on an attempt repeats what a late merge has undone.
+        let base_id = (own.last_reapplication.as_ref())
+            .filter(|_| imposed_state == State::Waiting)
+            .and_then(VerifiedEdit::parent);
+        for rank in ranks {
             let is_witness =
                 matches!(own.entry.state, State::Applied { witness, .. } if witness == rank);
-            match transition
-                .ancestry
-                .find_ancestor(&rank, |node| node.rank == rank)
-            {
+            match transition.ancestry.find_ancestor(&rank, |node| {
+                node.rank == rank || Some(node.rank.id) == base_id
+            }) {
                 Descent::NotFound => continue,
+                Descent::Found(node) if node.rank != rank => continue,
                 Descent::Unknown(child)
                     if !is_witness || Some(rank) > transition.common_ancestor =>
                 {
@@ -249,7 +271,7 @@ impl Examiner<'_> {
         // Otherwise an earlier examination has seen all below the gap, and had the same valid attempts.
         let is_due = || {
             is_fork
-                || own.entry.state != State::Rejected
+                || own.entry.state != imposed_state
                 || self.roles.list_revocations().any(|status| {
                     (self.roles.list_target_keys(status.revocation.target)).contains(&self.author)
                 })
@@ -259,7 +281,7 @@ impl Examiner<'_> {
                 child: Box::new(child),
                 min_rank: Box::new(rank),
             }),
-            None => Ok(State::Rejected),
+            None => Ok(imposed_state),
         }
     }
 

@@ -10,6 +10,7 @@ mod examination;
 mod execution;
 mod imported_edits;
 mod losing_branch;
+mod lost_reapplications;
 mod missing_parents;
 mod notification;
 mod outcome;

@@ -70,6 +70,8 @@ fn list_affected_edits(
         let id = entry.rank.id;
         if let [previous, winner] = &winners[..]
             && index * text_bytes < MAX_COMPARED_BYTES
+            // A pending edit is superseded once the winner outranks it.
+            && !(previous.rank().min(winner.rank()) < &entry.rank && &entry.rank < previous.rank().max(winner.rank()))
             && let Ok(Some(edit)) = reader.get_edit(&id)
             && let Ok(own) = OwnEdit::load(reader, roles, edit, (index < stored_count).then_some(entry))
             && let is_present = own.is_present_in(winner)

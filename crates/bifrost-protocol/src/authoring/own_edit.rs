@@ -109,6 +109,9 @@ impl OwnEdit {
     pub fn list_valid_attempts(&self, reader: &dyn StoreReader, roles: &RoleTable) -> Vec<Rank> {
         let (last_attempt, fetched) = (self.get_last_attempt(), FetchedHistory::default());
         let mut ancestry = Ancestry::new(reader, &fetched, last_attempt.into());
+        // A recovered reapplication need not be stored.
+        let recovered_rank = (self.get_reapplied_witness())
+            .filter(|rank| matches!(reader.get_edit(&rank.id), Ok(None)));
         (self
             .get_complete_reapplications()
             .iter()
@@ -119,7 +122,23 @@ impl OwnEdit {
         .filter(|rank| {
             rank == last_attempt.rank() || ancestry.find_common_ancestor(*rank) != Some(*rank)
         })
+        .chain(recovered_rank)
         .collect()
+    }
+
+    /// Returns the witness of the stored state, if that is a complete reapplication.
+    fn get_reapplied_witness(&self) -> Option<Rank> {
+        match self.entry.state {
+            State::Applied { witness, .. } => {
+                Some(witness).filter(|rank| self.get_complete_reapplications().contains(&rank.id))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the stored state is applied with the edit itself as its witness.
+    fn is_own_witness(&self) -> bool {
+        matches!(self.entry.state, State::Applied { witness, .. } if witness == self.entry.rank)
     }
 
     /// Returns the write that records a merge which left out what `undoing_ids` undid.
@@ -220,7 +239,12 @@ impl OwnEdit {
     }
 
     pub fn get_state(&self, roles: &RoleTable) -> State {
-        self.check_admission(roles)
+        // No review follows if the winner descends from another attempt than the proposal.
+        let is_published = (self.get_reapplied_witness())
+            .or(self.is_own_witness().then_some(self.entry.rank))
+            .is_some_and(|witness| witness != *self.get_last_attempt().rank());
+        (self.check_admission(roles))
+            .filter(|state| !(is_published && *state == State::Waiting))
             .unwrap_or_else(|| self.entry.state.clone())
     }
 
@@ -236,8 +260,10 @@ impl OwnEdit {
     }
 
     fn is_revoked(&self, roles: &RoleTable) -> bool {
-        let is_ancestor = matches!(self.entry.state, State::Applied { witness, .. } if witness == self.entry.rank);
-        let reapplication = self.last_reapplication.iter().filter(|_| !is_ancestor);
+        let reapplication = self
+            .last_reapplication
+            .iter()
+            .filter(|_| !self.is_own_witness());
         // An edit that is revoked only with its parent, or with a fix that it cites, can be repeated.
         (reapplication.chain([&self.edit]))
             .any(|edit| check_own_headers(roles, edit) == Validity::Revoked)

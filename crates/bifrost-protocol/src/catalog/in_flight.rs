@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use bifrost_record::{
-    Authority, EditId, IdPrefix128, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
+    Authority, Body, EditId, IdPrefix128, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
+    is_change_included, merge_bodies,
 };
 
 use crate::Context;
@@ -16,6 +17,8 @@ use bifrost_catalog::remaining::{is_revoked, read_version};
 
 /// Limit on the edits of one video that a peer offers after one role change; the lowest go first.
 const MAX_OFFERED_COUNT: usize = 200;
+/// Limit on the reapplications whose text is searched for one change. Beyond it, the change counts as applied.
+const MAX_COMPARED_REAPPLICATION_COUNT: usize = 8;
 
 /// The revoked edits of one video that no moderator has judged.
 #[derive(Default)]
@@ -44,9 +47,9 @@ pub(crate) fn find_unjudged_edits(
     if candidates.is_empty() {
         return Ok(UnjudgedEdits::default());
     }
-    let applied_ids = list_applied_changes(roles, &versions);
+    let applied = list_applied_changes(roles, &versions);
     let candidate_count = candidates.len();
-    candidates.retain(|_, version| !applied_ids.contains(&get_change_id(version)));
+    candidates.retain(|_, version| !applied.contains(reader, &get_change_id(version)));
     let by_id = index_versions(&versions);
     let ancestors = Vec::from_iter(iter_ancestors(&by_id, find_winner_id(roles, &versions)));
     let gap = (ancestors.last()).and_then(|last| Some((last.rank, last.header.payload.parent?)));
@@ -135,7 +138,10 @@ impl Context {
     /// Returns whether the latest stored versions show that the winner builds on the change of `edit`.
     pub(crate) fn is_change_applied(&self, edit: &VerifiedEdit) -> bool {
         read_versions(&*self.reader, edit.key(), super::MAX_INLINE_VERSION_COUNT).is_ok_and(
-            |versions| list_applied_changes(&self.roles, &versions).contains(&edit.get_change_id()),
+            |versions| {
+                list_applied_changes(&self.roles, &versions)
+                    .contains(&*self.reader, &edit.get_change_id())
+            },
         )
     }
 }
@@ -181,29 +187,83 @@ fn iter_ancestors<'a>(
     })
 }
 
-/// Lists the change ids of the highest valid one of `versions`, and of its ancestors. A reapplication
-/// also repeats the edits of its author on which its original directly builds, unless their
+/// The changes on which a winner builds, by their change ids.
+#[derive(Default)]
+struct AppliedChanges {
+    /// Those that the winner or an ancestor has made or names.
+    named_ids: BTreeSet<EditId>,
+    /// The edits on which the original of a reapplication builds, each with the id of that reapplication.
+    unnamed_ids: BTreeMap<EditId, Vec<[EditId; 2]>>,
+}
+
+impl AppliedChanges {
+    fn contains(&self, reader: &dyn StoreReader, change_id: &EditId) -> bool {
+        let read_edit = |id: &EditId| reader.get_edit(id).ok()?;
+        let is_repeated = |ids: &[EditId; 2]| match ids.each_ref().map(read_edit) {
+            [Some(edit), Some(reapplication)] => {
+                !is_change_omitted(&edit, &reapplication, read_edit)
+            }
+            _ => true,
+        };
+        self.named_ids.contains(change_id)
+            || self.unnamed_ids.get(change_id).is_some_and(|pairs| {
+                pairs.len() > MAX_COMPARED_REAPPLICATION_COUNT || pairs.iter().any(is_repeated)
+            })
+    }
+}
+
+/// Returns whether the texts show that `reapplication`, whose original builds on `edit`, was merged
+/// without it, as it is if `edit` is a conflict. It then has other words at the position of that
+/// change, or no part of it.
+pub(crate) fn is_change_omitted(
+    edit: &VerifiedEdit,
+    reapplication: &VerifiedEdit,
+    read_edit: impl Fn(&EditId) -> Option<VerifiedEdit>,
+) -> bool {
+    let Some(original) = reapplication.original().and_then(|id| read_edit(&id)) else {
+        return false;
+    };
+    let (changed, merged) = (&original.body, &reapplication.body);
+    // The text of the original without what it has left of the change.
+    let base = match edit.parent().map(|id| read_edit(&id)) {
+        _ if edit.body.deleted || changed.deleted || merged.deleted => return false,
+        Some(None) => return false,
+        Some(Some(parent)) if !parent.body.deleted => {
+            merge_bodies(&edit.body, changed, &parent.body).body
+        }
+        _ => Body::absent(),
+    };
+    !is_change_included(&base, changed, merged)
+        && (is_change_included(changed, &base, merged)
+            || !merge_bodies(&base, changed, merged).conflicts.is_empty())
+}
+
+/// Lists the changes of the highest valid one of `versions`, and of its ancestors. A reapplication
+/// can also repeat the edits of its author on which its original directly builds, unless their
 /// protection differs.
-fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<EditId> {
+fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> AppliedChanges {
     let by_id = index_versions(versions);
-    let mut ids = BTreeSet::new();
+    let mut applied = AppliedChanges::default();
     for version in iter_ancestors(&by_id, find_winner_id(roles, versions)) {
         let header = &version.header.payload;
-        for repeated in iter_ancestors(
-            &by_id,
-            header
-                .reapplication
-                .map(|reapplication| reapplication.original),
-        ) {
+        let original_id = (header.reapplication).map(|reapplication| reapplication.original);
+        for repeated in iter_ancestors(&by_id, original_id) {
             if repeated.header.payload.author != header.author
                 || repeated.get_headers().is_protected() != version.get_headers().is_protected()
-                || !ids.insert(get_change_id(repeated))
             {
                 break;
             }
+            let pairs = applied
+                .unnamed_ids
+                .entry(get_change_id(repeated))
+                .or_default();
+            if pairs.len() > MAX_COMPARED_REAPPLICATION_COUNT {
+                break;
+            }
+            pairs.push([repeated.rank.id, version.rank.id]);
         }
-        ids.insert(get_change_id(version));
-        ids.extend(header.parent.filter(|id| !by_id.contains_key(id)));
+        applied.named_ids.insert(get_change_id(version));
+        (applied.named_ids).extend(header.parent.filter(|id| !by_id.contains_key(id)));
     }
-    ids
+    applied
 }

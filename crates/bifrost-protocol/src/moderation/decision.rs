@@ -9,7 +9,7 @@ use bifrost_record::{
 };
 
 use super::enforcement::{enforce_stored_rejection, record_rejection_arrival};
-use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
+use super::{DescentSearch, LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
     DECISION_PREFIX, is_decision_authorized, is_decision_revoked, is_plausible_successor,
@@ -33,8 +33,10 @@ const MAX_PUSHED_COUNT: usize = 16;
 pub struct MergeInput {
     /// The edit's parent, in case this peer does not store it.
     pub base: Option<VerifiedEdit>,
-    /// The ancestors of the winner that [`crate::Peer::find_acceptance_gap`] has named.
+    /// The versions that were fetched for `search`.
     pub ancestors: Vec<VerifiedEdit>,
+    /// The last result of [`crate::Peer::advance_descent_search`].
+    pub search: DescentSearch,
     /// The text to publish in place of the merge's result.
     pub resolution: Option<Body>,
     /// If set, accepting fails unless this version is the winner.
@@ -179,7 +181,7 @@ impl Moderation {
             Some(body) => body,
             None => {
                 let body = self.merge_accepted_edit(context, edit, input.base, winner)?;
-                self.check_unapplied(context, edit, &body, winner, &input.ancestors)?;
+                self.check_unapplied(context, edit, &body, winner, input.search, &input.ancestors)?;
                 body
             }
         };

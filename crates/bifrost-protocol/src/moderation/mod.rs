@@ -48,6 +48,7 @@ use crate::routes::PeerRoute;
 use crate::runtime::{Component, ModerationTimer};
 use crate::store::StoreError;
 pub use decision::MergeInput;
+pub use descent::DescentSearch;
 pub use log::{LogAction, LogEntry};
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
 

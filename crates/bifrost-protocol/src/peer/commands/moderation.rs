@@ -1,11 +1,11 @@
 //! The commands and queries of the `moderation` component.
 
-use bifrost_record::{EditId, PeerId, Rank, VerifiedEdit, VideoId};
+use bifrost_record::{EditId, PeerId, VerifiedEdit, VideoId};
 
 use crate::Peer;
 use crate::errors::CommandError;
 use crate::message::moderation::ReviewDecision;
-use crate::moderation::{LogEntry, MergeInput, ReviewFilter, ReviewPage};
+use crate::moderation::{DescentSearch, LogEntry, MergeInput, ReviewFilter, ReviewPage};
 use crate::store::StoreError;
 
 impl Peer {
@@ -35,14 +35,15 @@ impl Peer {
             .list_review_queue(&self.context, filter, offset, limit)
     }
 
-    /// Returns the rank and the missing parent of an ancestor of the winner, if that parent can build
-    /// on the reviewed `edit`. `ancestors` are those that the caller has fetched so far.
-    pub fn find_acceptance_gap(
+    /// Starts or continues the `search` for the reviewed `edit` among the ancestors of the winner.
+    /// `ancestors` are the versions that the caller has fetched.
+    pub fn advance_descent_search(
         &self,
         edit: &VerifiedEdit,
+        search: DescentSearch,
         ancestors: &[VerifiedEdit],
-    ) -> Option<(Rank, EditId)> {
-        (self.moderation).find_acceptance_gap(&self.context, edit, ancestors)
+    ) -> DescentSearch {
+        (self.moderation).advance_descent_search(&self.context, edit, search, ancestors)
     }
 
     /// Accepts or rejects the edit `id`, as [`Self::accept_reviewed_edit`] describes.

@@ -436,8 +436,9 @@ pub(super) fn block_below_a_removal() -> (Simulation, [VerifiedEdit; 3]) {
 fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed() {
     let (mut simulation, [addition, parent, removal]) = block_below_a_removal();
     wait_until_queued(&mut simulation, seconds(600), &[0], &[&addition]);
-    let gap = simulation.get_peer(0).find_acceptance_gap(&addition, &[]);
-    assert_eq!(gap, Some((*removal.rank(), parent.id())));
+    let search =
+        (simulation.get_peer(0)).advance_descent_search(&addition, Default::default(), &[]);
+    assert_eq!(search.get_gap(), Some((*removal.rank(), parent.id())));
     for (ancestors, expected_cause) in [
         (vec![], ConflictCause::MissingHistory),
         (
@@ -556,4 +557,80 @@ fn failed_fetches_of_the_winners_history_are_retried_for_a_minute() {
     simulation.run_for(seconds(60));
     assert!(list_queue(&simulation, 0).is_empty());
     wait_until_queued(&mut simulation, seconds(60), &[0], &[&edit]);
+}
+
+#[test]
+fn revoked_edit_is_accepted_after_4200_concurrent_versions() {
+    let mut simulation = start_community(SimulationConfig::with_members(1, 5).with_catalog(1));
+    simulation.partition(&[vec![0], (1..5).collect()]);
+    let edit = add_tag(&mut simulation, 2, "noir");
+    set_role_at_owner(&mut simulation, 2, Role::Blocked);
+    simulation.heal();
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
+    simulation.partition(&[vec![0], (1..5).collect()]);
+    for number in 0..4200 {
+        let change = Change::from(bifrost_record::Body {
+            title: format!("Title {number}"),
+            ..get_body(&simulation, 0)
+        });
+        let request = EditRequest::new(edit.video(), change);
+        (simulation.call(0, |peer| peer.submit_edit(request))).unwrap();
+        simulation.run_for(Duration::from_millis(1));
+    }
+    let error = decide_review(&mut simulation, 0, &edit, true).unwrap_err();
+    assert!(error.to_string().contains("not yet compared"), "{error}");
+    let mut input = MergeInput::default();
+    for has_unread_versions in [true, false] {
+        input.search = (simulation.get_peer(0)).advance_descent_search(&edit, input.search, &[]);
+        assert_eq!(input.search.has_unread_versions(), has_unread_versions);
+        set_title(&mut simulation, 0, &format!("Later {has_unread_versions}"));
+    }
+    (simulation.call(0, |peer| peer.accept_reviewed_edit(&edit.id(), input, ""))).unwrap();
+    simulation.run_for(seconds(2));
+    assert_eq!(get_body(&simulation, 0).tags, edit.body.tags);
+}
+
+#[test]
+fn conflicting_edit_reaches_review_after_the_reapplication_of_its_successor_and_a_demotion() {
+    for is_reverted_early in [false, true] {
+        let mut simulation = start_community(SimulationConfig::with_members(1, 7).with_catalog(1));
+        let base = get_body(&simulation, 1).synopsis;
+        simulation.partition(&[vec![0], vec![2, 3], vec![1, 4, 5, 6]]);
+        let edit = set_synopsis(&mut simulation, 2, "Dawn");
+        let original = set_title(&mut simulation, 2, "Corrected");
+        let last_synopsis = if is_reverted_early { &base } else { "Noon" };
+        for synopsis in ["Morning", "Evening", last_synopsis] {
+            set_synopsis(&mut simulation, 1, synopsis);
+        }
+        simulation.partition(&[vec![0], (1..7).collect()]);
+        simulation.run_for(seconds(180));
+        let reapplication = simulation.get_shown(1, edit.video()).unwrap();
+        let body = &reapplication.body;
+        assert_eq!(
+            (&*body.title, &*body.synopsis),
+            ("Corrected", last_synopsis)
+        );
+        add_tag(&mut simulation, 1, "noir");
+        set_role_at_owner(&mut simulation, 2, Role::Guest);
+        simulation.heal();
+        simulation.run_for(seconds(900));
+        let queue = list_queue(&simulation, 0);
+        assert!(queue.iter().map(|item| item.edit.id()).eq([edit.id()]));
+        if !is_reverted_early {
+            set_synopsis(&mut simulation, 1, &base);
+        }
+        let mut ancestors = simulation
+            .get_store(1)
+            .list_versions(edit.key(), 100)
+            .unwrap();
+        ancestors.push(original);
+        let input = MergeInput {
+            ancestors,
+            ..MergeInput::default()
+        };
+        (simulation.call(0, |peer| peer.accept_reviewed_edit(&edit.id(), input, ""))).unwrap();
+        simulation.run_for(seconds(10));
+        let body = get_body(&simulation, 1);
+        assert_eq!((&*body.title, &*body.synopsis), ("Corrected", "Dawn"));
+    }
 }

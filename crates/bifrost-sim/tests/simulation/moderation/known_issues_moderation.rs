@@ -3,12 +3,10 @@
 use bifrost_protocol::authority::AuthorityMessage;
 use bifrost_protocol::message::Message;
 
-use super::decisions::decide_review;
 use super::dependent_edits::block_below_a_removal;
-use super::merging::{add_tag, change_body, get_body, set_title};
 use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
 use super::replication::redeem_after_restore;
-use super::review::{list_queue, wait_until_queued};
+use super::review::list_queue;
 use super::rollback_period::roll_back_unreceived_edit;
 use super::supplements::{roll_back_unreceived_endorsement, start_absent_peers};
 use super::unblocks::{edit_before_the_date_of_a_suspended_unblock, unblock_on_both_sides};
@@ -83,37 +81,6 @@ fn revoked_ancestor_of_the_winner_is_not_listed_for_review() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an acceptance examines at most 4,096 versions")]
-fn revoked_edit_is_accepted_after_4200_concurrent_versions() {
-    let mut simulation = start_community(SimulationConfig::with_members(1, 5).with_catalog(1));
-    simulation.partition(&[vec![0], (1..5).collect()]);
-    let edit = add_tag(&mut simulation, 2, "noir");
-    (simulation.call(0, |peer| peer.set_role(edit.author(), Role::Blocked))).unwrap();
-    simulation.heal();
-    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
-    simulation.partition(&[vec![0], (1..5).collect()]);
-    for number in 0..4200 {
-        let change = Change::from(bifrost_record::Body {
-            title: format!("Title {number}"),
-            ..simulation.get_shown(0, edit.video()).unwrap().body.clone()
-        });
-        let request = EditRequest::new(edit.video(), change);
-        simulation
-            .call(0, |peer| peer.submit_edit(request))
-            .unwrap();
-        simulation.run_for(Duration::from_millis(1));
-    }
-    let error = decide_review(&mut simulation, 0, &edit, true).err();
-    assert!(
-        !error
-            .as_ref()
-            .is_some_and(|error| error.to_string().contains("no reachable peer")),
-        "known issue: an acceptance examines at most 4,096 versions"
-    );
-    assert!(error.is_none(), "{error:?}");
-}
-
-#[test]
 #[should_panic(expected = "known issue: an undetected restore reopens a rolled-back invite")]
 fn issuer_admits_no_second_key_after_a_rollback_and_an_undetected_restore() {
     assert_eq!(
@@ -145,29 +112,5 @@ fn restored_issuer_admits_no_second_key_just_after_the_undo_of_its_rollback() {
         role,
         Role::Guest,
         "known issue: an undo reopens an invite before its grants return"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unmerged parent of a reapplied edit counts as applied")]
-fn conflicting_edit_reaches_review_after_the_reapplication_of_its_successor_and_a_demotion() {
-    let mut simulation = start_community(SimulationConfig::with_members(1, 7).with_catalog(1));
-    simulation.partition(&[vec![0], vec![2, 3], vec![1, 4, 5, 6]]);
-    let edit = change_body(&mut simulation, 2, |body| body.synopsis = "Dawn".into());
-    set_title(&mut simulation, 2, "Corrected");
-    for synopsis in ["Morning", "Evening", "Noon"] {
-        change_body(&mut simulation, 1, |body| body.synopsis = synopsis.into());
-    }
-    simulation.partition(&[vec![0], (1..7).collect()]);
-    simulation.run_for(seconds(180));
-    let body = get_body(&simulation, 1);
-    assert_eq!((&*body.title, &*body.synopsis), ("Corrected", "Noon"));
-    add_tag(&mut simulation, 1, "noir");
-    (simulation.call(0, |peer| peer.set_role(edit.author(), Role::Guest))).unwrap();
-    simulation.heal();
-    simulation.run_for(seconds(900));
-    assert!(
-        (list_queue(&simulation, 0).iter()).any(|item| item.edit.id() == edit.id()),
-        "known issue: an unmerged parent of a reapplied edit counts as applied"
     );
 }

@@ -87,9 +87,11 @@ fn parent_of_an_applied_edit_is_fetched_once_its_holder_returns() {
         }
         // Only peer 1 has the parent.
         simulation.partition(&[vec![1], vec![0, AUTHOR, 3, 4]]);
-        for (receiver, index) in [(1, 0), (1, 2), (AUTHOR, 1), (AUTHOR, 2)] {
-            let edit = Edit::clone(&chain[index]);
-            (simulation.call(receiver, |peer| peer.submit_foreign_edit(edit).map(drop))).unwrap();
+        let edit = chain[0].clone();
+        (simulation.get_store(1).clone()).write(Write::Retain { edit });
+        for edit in &chain[1..] {
+            let edit = Edit::clone(edit);
+            (simulation.call(AUTHOR, |peer| peer.submit_foreign_edit(edit).map(drop))).unwrap();
         }
         let read_outcome = |simulation: &Simulation| {
             let reader = simulation.get_peer(AUTHOR).get_outcome_reader();

@@ -27,24 +27,3 @@ fn offline_dismissal_outlasts_a_disk_loss() {
         "known issue: a disk loss undoes an offline dismissal"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a reapplied proposal waits after a disk loss and an undo")]
-fn reapplied_proposal_does_not_wait_after_a_disk_loss_and_an_undo() {
-    let mut simulation = super::disk_loss::start_with_disk_markers(11);
-    set_title(&mut simulation, 1, "Protected");
-    let proposal = add_tag(&mut simulation, AUTHOR, "noir");
-    simulation.run_for(seconds(60));
-    let id = roll_back_peer(&mut simulation, 1);
-    simulation.run_for(seconds(60));
-    assert_eq!(get_outcome(&simulation, &proposal), Outcome::Reapplied);
-    change_body(&mut simulation, 0, |body| drop(body.tags.pop()));
-    super::disk_loss::replace_authors_disk(&mut simulation);
-    undo_rollback(&mut simulation, &id);
-    simulation.run_for(seconds(700));
-    assert!(
-        get_outcome(&simulation, &proposal) != Outcome::Waiting
-            || !list_review_ids(&simulation).is_empty(),
-        "known issue: a reapplied proposal waits after a disk loss and an undo"
-    );
-}

@@ -1,5 +1,7 @@
 //! The outcome of an edit, the filtered lists and the events agree.
 
+use super::super::review::wait_until_queued;
+use super::disk_loss::{replace_authors_disk, start_with_disk_markers};
 use super::lost_changes::{isolate_peer, start_with_guest};
 use super::*;
 
@@ -255,4 +257,139 @@ fn rejected_edit_that_the_winner_builds_on_is_changed_after_an_undo() {
     simulation.run_for(seconds(60));
     undo_rollback(&mut simulation, &id);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
+
+#[test]
+fn reapplied_proposal_does_not_wait_after_a_disk_loss_and_an_undo() {
+    for is_undo_first in [false, true] {
+        let mut simulation = start_with_disk_markers(11);
+        set_title(&mut simulation, 1, "Protected");
+        let proposal = add_tag(&mut simulation, AUTHOR, "noir");
+        simulation.run_for(seconds(60));
+        let id = roll_back_peer(&mut simulation, 1);
+        simulation.run_for(seconds(60));
+        assert_eq!(get_outcome(&simulation, &proposal), Outcome::Reapplied);
+        change_body(&mut simulation, 0, |body| drop(body.tags.pop()));
+        if is_undo_first {
+            undo_rollback(&mut simulation, &id);
+        }
+        replace_authors_disk(&mut simulation);
+        if !is_undo_first {
+            undo_rollback(&mut simulation, &id);
+        }
+        simulation.run_for(seconds(700));
+        assert_eq!(list_review_ids(&simulation), []);
+        assert_listed_outcome(&simulation, &proposal, Outcome::Changed);
+        extend_branch(&mut simulation, 0, 3);
+        assert_listed_outcome(&simulation, &proposal, Outcome::Changed);
+    }
+}
+
+/// Returns an edit that has lost to a protected fix, and its reapplication, which is a proposal. The
+/// winner is a later fix that builds on the edit and has removed its tag.
+fn restore_branch_behind_proposal(simulation: &mut Simulation) -> (VerifiedEdit, EditId) {
+    simulation.partition(&[vec![0], (1..10).collect()]);
+    let edit = add_tag(simulation, AUTHOR, "ocean");
+    extend_branch(simulation, 3, 2);
+    set_title(simulation, 0, "First fix");
+    simulation.partition(&[vec![1], (0..10).filter(|index| *index != 1).collect()]);
+    change_body(simulation, 1, |body| drop(body.tags.pop()));
+    simulation.run_for(seconds(180));
+    let proposal_id = get_report(simulation, &edit).reapplied_as.unwrap();
+    assert!(list_review_ids(simulation).contains(&proposal_id));
+    assert_listed_outcome(simulation, &edit, Outcome::Waiting);
+    (edit, proposal_id)
+}
+
+#[test]
+fn ancestor_of_the_winner_does_not_wait_for_the_review_of_its_reapplication() {
+    let mut simulation = start_with_disk_markers(12);
+    let (edit, _) = restore_branch_behind_proposal(&mut simulation);
+    heal_partition(&mut simulation);
+    assert_listed_outcome(&simulation, &edit, Outcome::Changed);
+}
+
+#[test]
+fn acceptance_of_a_reapplication_restores_no_text_that_a_successor_of_its_original_removed() {
+    let mut simulation = start_with_disk_markers(12);
+    let (edit, proposal_id) = restore_branch_behind_proposal(&mut simulation);
+    let ancestors = (simulation.get_store(1).list_versions(edit.key(), 100)).unwrap();
+    let fix = simulation.get_shown(1, edit.video()).unwrap();
+    let record = Edit::clone(&fix);
+    (simulation.call(0, |peer| peer.submit_foreign_edit(record).map(drop))).unwrap();
+    let input = bifrost_protocol::moderation::MergeInput {
+        ancestors,
+        ..Default::default()
+    };
+    let result = simulation.call(0, |peer| peer.accept_reviewed_edit(&proposal_id, input, ""));
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("same part of the tags"), "{error}");
+}
+
+#[test]
+fn published_edit_that_was_rejected_reads_as_changed_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(13);
+    set_title(&mut simulation, 1, "Protected");
+    let proposal = add_tag(&mut simulation, AUTHOR, "ocean");
+    let moderator = simulation.get_peer_id(9);
+    (simulation.call(0, |peer| peer.set_role(moderator, Role::Moderator))).unwrap();
+    simulation.run_for(seconds(10));
+    wait_until_queued(&mut simulation, seconds(900), &[9], &[&proposal]);
+    simulation.partition(&[vec![9], (0..9).collect()]);
+    roll_back_peer(&mut simulation, 1);
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &proposal), Outcome::Reapplied);
+    change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
+    extend_branch(&mut simulation, 3, 2);
+    (simulation.call(9, |peer| peer.decide_review(&proposal.id(), false, ""))).unwrap();
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    assert!(get_report(&simulation, &proposal).decision.is_some());
+    assert_eq!(get_outcome(&simulation, &proposal), Outcome::Changed);
+    replace_authors_disk(&mut simulation);
+    assert_listed_outcome(&simulation, &proposal, Outcome::Changed);
+}
+
+#[test]
+fn dismissed_edit_that_was_rejected_is_listed_after_a_disk_loss() {
+    let mut simulation = start_with_disk_markers(14);
+    set_title(&mut simulation, 1, "Protected");
+    let proposal = set_title(&mut simulation, AUTHOR, "Proposed");
+    wait_until_queued(&mut simulation, seconds(600), &[1], &[&proposal]);
+    (simulation.call(1, |peer| peer.decide_review(&proposal.id(), true, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    roll_back_peer(&mut simulation, 1);
+    simulation.run_for(seconds(60));
+    (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(&proposal.id()))).unwrap();
+    wait_until_queued(&mut simulation, seconds(900), &[0], &[&proposal]);
+    (simulation.call(0, |peer| peer.decide_review(&proposal.id(), false, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    assert_listed_outcome(&simulation, &proposal, Outcome::Rejected);
+    replace_authors_disk(&mut simulation);
+    assert_listed_outcome(&simulation, &proposal, Outcome::Rejected);
+}
+
+#[test]
+fn each_pending_edit_has_an_event_when_the_winner_outranks_it() {
+    let mut simulation = start_community(SimulationConfig::with_roles(15, 1, 1, 4).with_catalog(1));
+    assert!(
+        !simulation
+            .get_peer(0)
+            .get_roles()
+            .is_member(&simulation.get_peer_id(AUTHOR))
+    );
+    block_allowance(&mut simulation);
+    let edits = ["first", "second", "third"].map(|tag| add_tag(&mut simulation, AUTHOR, tag));
+    simulation.run_for(seconds(10));
+    simulation.take_observations();
+    set_title(&mut simulation, 1, "Later");
+    simulation.run_for(seconds(10));
+    for edit in edits {
+        let mut events = simulation.list_events(AUTHOR);
+        assert!(
+            events.any(
+                |(_, event)| matches!(event, Event::EditStatusChanged(id) if *id == edit.id())
+            )
+        );
+    }
 }
