@@ -45,6 +45,20 @@ pub fn list_affected_videos(
     Ok(videos)
 }
 
+/// Like [`list_affected_videos`], with the videos of [`Principal::Unknown`]. Their reads fail until they
+/// are repaired, so that no revocation is made from incomplete lists.
+pub fn list_possibly_affected_videos(
+    reader: &dyn StoreReader,
+    principals: impl IntoIterator<Item = Principal>,
+) -> Result<Vec<VideoKey>, StoreError> {
+    // These come first, because a concurrent repair moves a video to the entries of its signers.
+    let mut videos = list_affected_videos(reader, [Principal::Unknown])?;
+    videos.extend(list_affected_videos(reader, principals)?);
+    videos.sort_unstable();
+    videos.dedup();
+    Ok(videos)
+}
+
 /// Calls `read` for each of `keys` in parallel, and `visit` with the results in order.
 pub fn read_in_parallel<K: Copy + Sync, T: Send + Sync>(
     reader: &dyn StoreReader,

@@ -130,6 +130,8 @@ pub enum Principal {
     Key(PeerId),
     /// All endorsements from the guest allowance.
     Allowance,
+    /// The signers of the winners whose frames were unreadable when the index was built.
+    Unknown,
 }
 
 /// Why a store holds an edit.

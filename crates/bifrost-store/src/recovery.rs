@@ -19,6 +19,7 @@ use crate::frame::{Frame, WinnerEntry};
 use crate::index::{Index, Key, get_key_suffix};
 use crate::log::{Address, Log, Scanned, list_segments};
 use crate::positions::{list_unlisted_winners, repair_positions, request_position_check};
+use crate::principals::make_unknown_key;
 use crate::segment_lengths::SegmentLengths;
 use crate::staging::Shared;
 use crate::transaction::Transaction;
@@ -415,6 +416,7 @@ impl Recovery<'_> {
                 }
                 self.run_transaction(index, checkpoint, |transaction| {
                     transaction.replace_winner(key, rebuilt, lost, 0);
+                    transaction.put_entry(make_unknown_key(key), &());
                     Ok(())
                 })?;
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bifrost_catalog::principal_scan::{
-    Arrival, list_affected_videos, list_first_copies, read_in_parallel,
+    Arrival, list_first_copies, list_possibly_affected_videos, read_in_parallel,
 };
 use bifrost_record::{CommunityId, IdPrefix128, RoleTable, SignedPart, Target, VideoKey};
 
@@ -63,7 +63,7 @@ pub(super) fn list_target_videos(
     roles: &RoleTable,
     target: Target,
 ) -> Result<Vec<VideoKey>, StoreError> {
-    list_affected_videos(reader, list_target_principals(roles, target))
+    list_possibly_affected_videos(reader, list_target_principals(roles, target))
 }
 
 /// Converts each role record and review decision, and each header and endorsement in the review

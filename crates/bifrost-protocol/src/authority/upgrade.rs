@@ -9,9 +9,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use bifrost_catalog::principal_scan::list_affected_videos;
 use bifrost_record::{Authority, IdPrefix128, RevocationCommand, RoleTable, Target, Validity};
 
-use super::scope::list_target_videos;
+use super::scope::list_target_principals;
 use super::{AuthorityComponent, CommandResult, RevocationScope};
 use crate::Context;
 use crate::decisions::{
@@ -33,7 +34,8 @@ fn list_withheld_ids(
     target: Target,
 ) -> Result<Vec<IdPrefix128>, StoreError> {
     let mut ids = Vec::new();
-    for key in list_target_videos(reader, roles, target)? {
+    // An incomplete list does no harm, so a lost winner must not prevent it.
+    for key in list_affected_videos(reader, list_target_principals(roles, target))? {
         reader.visit_versions(key, &mut |version| {
             let headers = version.get_headers();
             // An edit that is only retained may never have been valid.

@@ -1,8 +1,10 @@
 //! Flipped bits and lost files.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use bifrost_catalog::principal_scan::{list_affected_videos, list_possibly_affected_videos};
 use bifrost_catalog::store::{Principal, Store, StoreError, WinnerVersion, Write};
 use bifrost_record::VerifiedEdit;
 use rand::{RngExt, SeedableRng};
@@ -27,7 +29,7 @@ fn create_store(
 }
 
 /// Flips a bit in the signature of every copy of `edit`, where only the checksum can detect it.
-fn corrupt_edit(directory: &Path, edit: &VerifiedEdit) {
+pub(crate) fn corrupt_edit(directory: &Path, edit: &VerifiedEdit) {
     flip_matches(directory, &edit.header.signature.0[0]);
 }
 
@@ -293,6 +295,43 @@ fn all_corrupt_winners_are_listed_after_one_failed_read_or_a_lost_segment() {
             keys.sort();
             keys == expected_keys
         });
+    }
+}
+
+#[test]
+fn winners_of_a_lost_segment_are_listed_for_their_authors_before_and_after_their_repair() {
+    let mut model = Model::new(9, 2000);
+    let directory = create_store(&mut model, 16 << 20, 1500);
+    fs::remove_file(list_segments(directory.path()).remove(0)).unwrap();
+    let edits = Vec::from_iter(model.winners.values().map(|(_, edit)| edit.clone()));
+    // The second start rebuilds nothing.
+    for should_repair in [false, true, false] {
+        let mut opened = open_store(directory.path(), 16 << 20);
+        let reader = opened.store.get_reader();
+        for edit in edits.iter().filter(|_| should_repair) {
+            if reader.get_winner(edit.key()).is_err() {
+                opened.store.write(Write::Winner {
+                    edit: edit.clone(),
+                    unix_ms: 1,
+                });
+            }
+        }
+        opened.handle.flush(TIMEOUT).unwrap();
+        let mut author_keys = BTreeMap::new();
+        for edit in &edits {
+            let keys = author_keys.entry(edit.author()).or_insert_with(|| {
+                list_possibly_affected_videos(&*reader, [Principal::Key(edit.author())]).unwrap()
+            });
+            assert!(keys.contains(&edit.key()));
+        }
+        let unknown_keys = list_affected_videos(&*reader, [Principal::Unknown]).unwrap();
+        for edit in &edits {
+            assert_eq!(
+                unknown_keys.contains(&edit.key()),
+                reader.get_winner(edit.key()).is_err()
+            );
+        }
+        opened.handle.close(TIMEOUT).unwrap();
     }
 }
 

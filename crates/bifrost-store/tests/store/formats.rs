@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use bifrost_catalog::principal_scan::{list_affected_videos, list_possibly_affected_videos};
 use bifrost_catalog::store::{Principal, Store, Write};
 use bifrost_record::{
     Authority, Body, EditKind, Identity, SigningContext, VerifiedEdit, VideoId, VideoKey,
@@ -71,6 +72,21 @@ fn migration_from_format_3_indexes_principals_and_keeps_the_disk_marker() {
             assert_eq!(keys.unwrap(), expected_keys);
         }
     }
+}
+
+#[test]
+fn migration_from_format_3_lists_a_corrupt_winner_for_its_author() {
+    let copy = copy_store(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0"));
+    let edit = sign_sample_edit(7);
+    crate::corruption::corrupt_edit(copy.path(), &edit);
+    let opened = open_store(copy.path(), u64::MAX);
+    let reader = opened.store.get_reader();
+    let keys = list_possibly_affected_videos(&*reader, [Principal::Key(edit.author())]).unwrap();
+    assert_eq!(keys.len(), usize::from(VIDEO_COUNT));
+    assert_eq!(
+        list_affected_videos(&*reader, [Principal::Unknown]),
+        Ok(vec![edit.key()])
+    );
 }
 
 #[test]

@@ -143,3 +143,31 @@ fn returned_reply_of_an_unreadable_revoked_edit_recreates_no_description() {
     peer.send_json("PUT", VIDEO_PATH, reply)
         .assert_problem(409, "");
 }
+
+#[test]
+fn revocation_is_refused_while_the_signers_of_a_lost_winner_are_unknown() {
+    let mut peer = TestPeer::start_founder();
+    let member = bifrost_record::Identity::from_seed([1; 32])
+        .peer_id()
+        .to_string();
+    peer.run_edit(&["edit", VIDEO_ID, "--title", "Tide"]);
+    peer.stop();
+    for name in ["log-00000001", "wal"] {
+        std::fs::remove_file(peer.get_path("data/store").join(name)).unwrap();
+    }
+    peer.start();
+    peer.run_json(&["role", &member, "member", "--force", "--local"]);
+    for arguments in [
+        &["block", &member][..],
+        &["role", &member, "guest"],
+        &["rollback", &member, "--since", "all"],
+        &["rollback", &member, "--since", "all", "--preview"],
+    ] {
+        let output = peer.run_command(&[arguments, &["--local"]].concat());
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains("corrupt"),
+            "{arguments:?}: {output:?}"
+        );
+    }
+}
