@@ -390,7 +390,6 @@ fn removal_is_changed_by_the_acceptance_of_a_restoration_that_builds_on_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a removal is proposed again over a restoration")]
 fn removal_is_not_proposed_again_over_a_restoration_that_builds_on_it() {
     let mut simulation = start_partition(37);
     let [removal, restoration] = lose_restoration(&mut simulation, 0);
@@ -403,7 +402,84 @@ fn removal_is_not_proposed_again_over_a_restoration_that_builds_on_it() {
     }
     assert_eq!(
         [removal, restoration].map(|edit| get_outcome(&simulation, &edit)),
-        [Outcome::Changed, Outcome::Reapplied],
-        "known issue: a removal is proposed again over a restoration"
+        [Outcome::Changed, Outcome::Reapplied]
     );
+}
+
+#[test]
+fn edit_that_a_merged_successor_partly_undid_is_reapplied() {
+    let mut simulation = start_partition(38);
+    add_tag(&mut simulation, 2, "oscar");
+    let edit = change_body(&mut simulation, 3, |body| {
+        body.tags.pop();
+        body.title = "Corrected".into();
+    });
+    let restoration = add_tag(&mut simulation, 2, "oscar");
+    simulation.stop(3);
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    accept_reapplication(&mut simulation, &restoration);
+    accept_queued_edits(&mut simulation);
+    simulation.start(3);
+    accept_queued_edits(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).title, "Corrected");
+    assert_eq!(
+        [edit, restoration].map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Changed, Outcome::Reapplied]
+    );
+}
+
+#[test]
+fn removal_outlasts_an_acceptance_that_loses_together_with_the_next_fix() {
+    let mut simulation = start_partition(39);
+    let removal = create_lost_removal(&mut simulation, |_| {});
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    simulation.start(2);
+    simulation.run_for(seconds(60));
+    extend_branch(&mut simulation, 1, 1);
+    simulation.partition(&[vec![0], (1..10).collect()]);
+    accept_queued_edits(&mut simulation);
+    set_title(&mut simulation, 0, "Later");
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).title, "Later");
+    assert_removal_is_accounted_for(&simulation, &removal);
+}
+
+#[test]
+fn removal_outlasts_the_reapplication_of_an_unprotected_acceptance() {
+    let mut simulation = start_community(SimulationConfig::with_roles(40, 2, 4, 1).with_catalog(1));
+    let guest = 6;
+    let submit_unprotected_fix = |simulation: &mut Simulation, title| {
+        let mut body = get_body(simulation, 1);
+        body.title = String::from(title);
+        let request = EditRequest {
+            protect: Some(false),
+            ..EditRequest::new(make_video(0), body.into())
+        };
+        (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+        simulation.run_for(seconds(2));
+    };
+    simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5, guest]]);
+    add_tag(&mut simulation, guest, "oscar");
+    simulation.run_for(seconds(60));
+    simulation.stop(guest);
+    let removal = change_body(&mut simulation, 3, |body| {
+        assert_eq!(body.tags.pop().unwrap(), "oscar")
+    });
+    block_allowance(&mut simulation);
+    submit_unprotected_fix(&mut simulation, "First");
+    heal_partition(&mut simulation);
+    simulation.start(guest);
+    simulation.run_for(seconds(120));
+    simulation.stop(guest);
+    submit_unprotected_fix(&mut simulation, "Second");
+    simulation.partition(&[vec![0], (1..=guest).collect()]);
+    accept_queued_edits(&mut simulation);
+    assert!(get_body(&simulation, 0).tags.contains(&"oscar".into()));
+    submit_unprotected_fix(&mut simulation, "Third");
+    heal_partition(&mut simulation);
+    assert_removal_is_accounted_for(&simulation, &removal);
 }
