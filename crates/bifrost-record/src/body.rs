@@ -41,14 +41,22 @@ pub fn format_acceptance_summary(change_id: EditId, author: PeerId) -> String {
 }
 
 impl VerifiedEdit {
-    /// Returns the edit that this fix accepts, according to its summary.
+    /// Returns the edit that this fix, or the fix that this reapplies, accepts according to its summary.
     pub fn get_accepted_id(&self) -> Option<EditId> {
         let (change_id, _) = self
             .body
             .summary
             .strip_prefix(ACCEPTANCE_PREFIX)?
             .split_once(' ')?;
-        change_id.parse().ok().filter(|_| self.is_fix())
+        let headers = self.get_headers();
+        let reapplies_fix = headers.list_carried().any(|carried| {
+            carried.header.is_fix()
+                && Some(carried.header.compute_id(headers.community)) == self.original()
+        });
+        change_id
+            .parse()
+            .ok()
+            .filter(|_| self.is_fix() || reapplies_fix)
     }
 }
 

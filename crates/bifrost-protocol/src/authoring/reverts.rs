@@ -148,12 +148,13 @@ impl<'a> RevertFinder<'a> {
 
 /// Returns `winner` without the changes of those `versions` that merge one of `lost_ancestors`.
 /// `versions` are `winner` and its ancestors since the fork. A version's change stays if that cannot
-/// be decided, and `missing_version` is then set.
+/// be decided, and `missing_version` is then set. The author of an ancestor can also have repeated
+/// its change in one of `successors`, which the merge takes into account.
 pub(super) fn remove_merged_changes(
     winner: &Body,
     ancestry: &mut Ancestry<'_>,
     versions: &[Node],
-    lost_ancestors: &[VerifiedEdit],
+    [lost_ancestors, successors]: [&[VerifiedEdit]; 2],
     missing_version: &mut Option<MissingVersion>,
 ) -> Body {
     let lost_ids = Vec::from_iter(lost_ancestors.iter().map(|edit| edit.get_change_id()));
@@ -167,9 +168,11 @@ pub(super) fn remove_merged_changes(
             })
             .map(Node::from),
     );
-    // Another edit of the same author can make the same change, which no correction has seen.
+    let successor_ids = Vec::from_iter(successors.iter().map(VerifiedEdit::id));
+    // Any other edit of the same author can make the same change, which no correction has seen.
     let mut is_repeating = |node: &Node, lost: &Node| {
         node.is_merge_of(lost.get_merged_id().as_slice())
+            || node.is_merge_of(&successor_ids) && ancestry.may_merge_edit_of(node, lost.author)
             || node.may_repeat_change(lost)
                 && ancestry
                     .is_same_series([node, lost].map(|node| node.original.unwrap_or(node.rank.id)))
