@@ -1,12 +1,16 @@
-# Open: an accepted, deliberate restoration makes a removal a needless conflict
+# An accepted, deliberate restoration made a removal a needless conflict
 
 **Found by.** A model that tested the last fixes of merges.
 
 **Symptom.** An author restored a sentence on top of its removal, on a losing branch, and a moderator accepted that. The text was right, but the removal read `conflict` instead of `changed`.
 In 2 of 6 runs the removal was proposed again instead, and its acceptance removed the text.
 
-**Cause.** Read from the code: the test for descent in the [fix of acceptances](bug-acceptance-undoes-lost-removal.md) leaves out the removal's own descendants.
+**Cause.** The remover's peer lacked the restoration. It took its acceptance for one of the first addition, which has the same author. The first addition was proposed too,
+since a successor had made it again, and if that was accepted first, the remover's peer proposed its removal again.
 
-**Fix.** None was tried. That fix stays, because the earlier bug restored removed text silently.
+**Fix.** The acceptance counts only if it can contain the first addition, as in the [fix of old removals](bug-old-removal-undoes-later-addition.md).
+Over a protected fix, an edit that another author reverted wholly and its own author made again is left out, so only the restoration is proposed.
+The differential fuzzer showed that the first part made a conflict of a removal with a further change, if its peer had the restoration. The merge of a known successor therefore still counts.
 
-**Test.** None. It showed on real processes, and three variants in the simulator did not show it.
+**Test.** `removal_is_changed_by_the_acceptance_of_a_restoration_that_builds_on_it`, `removal_is_not_proposed_again_over_a_restoration_that_builds_on_it`,
+`edit_that_a_merged_successor_partly_undid_is_reapplied`.
