@@ -48,10 +48,10 @@ impl VerifiedEdit {
             .summary
             .strip_prefix(ACCEPTANCE_PREFIX)?
             .split_once(' ')?;
-        let headers = self.get_headers();
-        let reapplies_fix = headers.list_carried().any(|carried| {
+
+        let reapplies_fix = self.get_headers().list_carried().any(|carried| {
             carried.header.is_fix()
-                && Some(carried.header.compute_id(headers.community)) == self.original()
+                && Some(carried.get_header_part().compute_id()) == self.original()
         });
         change_id
             .parse()

@@ -650,6 +650,15 @@ impl Examiner<'_> {
         let Some(fork_rank) = ancestry.find_common_ancestor(own.entry.rank) else {
             return Ok(true);
         };
+        // A merge of a successor can contain an ancestor of `own` only together with `own`.
+        let is_successor = |id: &EditId| {
+            ancestry.read_merged_node(id).is_some_and(|node| {
+                (ancestry.list_branch_changes(node, Some(fork_rank)).iter())
+                    .any(|ancestor| ancestor.rank == own.entry.rank)
+            })
+        };
+        reapplications
+            .retain(|node| !(node.original.iter().chain(&node.accepted_id)).all(is_successor));
         for edit in self.iter_ancestors(own) {
             if *edit.rank() == fork_rank {
                 return Ok(false);
@@ -903,7 +912,7 @@ impl Examiner<'_> {
                                 &winner.body,
                                 ancestry,
                                 &versions,
-                                &lost_ancestors,
+                                [&lost_ancestors, &change.successors],
                                 &mut missing_version,
                             )
                         });

@@ -351,7 +351,6 @@ fn rollback_of_a_revert_below_a_merged_successor_reapplies_the_edit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a revert beside an insertion is a conflict")]
 fn revert_before_an_insertion_beside_it_is_no_conflict() {
     let mut simulation = start_with_title("Old film about trains");
     let [_, revert, _] = ["ships", "trains", "fast trains"]
@@ -359,9 +358,5 @@ fn revert_before_an_insertion_beside_it_is_no_conflict() {
     extend_branch(&mut simulation, 6, 5);
     heal_partition(&mut simulation);
     assert_eq!(get_body(&simulation, 0).title, "Old film about fast trains");
-    assert_ne!(
-        get_outcome(&simulation, &revert),
-        Outcome::Conflict,
-        "known issue: a revert beside an insertion is a conflict"
-    );
+    assert_ne!(get_outcome(&simulation, &revert), Outcome::Conflict);
 }
