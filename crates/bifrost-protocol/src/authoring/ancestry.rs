@@ -10,6 +10,8 @@ use crate::store::StoreReader;
 pub(super) const MAX_ANCESTOR_COUNT: usize = 16_384;
 /// Limit on the text of the ancestors that is fetched or compared for one video.
 pub(super) const MAX_TEXT_BYTES: usize = 1 << 20;
+/// Limit on the acceptances that are followed from one accepting fix.
+const MAX_NESTED_ACCEPTANCE_COUNT: usize = 16;
 
 /// The part of an edit that decides descent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,6 +140,24 @@ impl<'a> Ancestry<'a> {
                 self.read_merged_node(&id)
                     .is_none_or(|node| node.author == author)
             })
+    }
+
+    /// Appends a copy of each of `versions` for each edit that it accepts indirectly, as when it
+    /// accepts an accepting fix that lost.
+    pub fn add_nested_acceptances(&self, versions: &mut Vec<Node>) {
+        let read_accepted_id = |id: &EditId| self.read_merged_node(id)?.accepted_id;
+        for version in versions.clone() {
+            let ids = std::iter::successors(version.accepted_id, read_accepted_id);
+            versions.extend(
+                ids.skip(1)
+                    .take(MAX_NESTED_ACCEPTANCE_COUNT)
+                    .map(|id| Node {
+                        original: None,
+                        accepted_id: Some(id),
+                        ..version
+                    }),
+            );
+        }
     }
 
     pub fn count_nodes(&self) -> usize {

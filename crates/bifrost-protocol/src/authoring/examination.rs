@@ -629,6 +629,7 @@ impl Examiner<'_> {
             return Ok(true);
         };
         let mut reapplications = ancestry.list_ancestors(Some(rank));
+        ancestry.add_nested_acceptances(&mut reapplications);
         // The author of an accepted edit that builds on the witness has seen the change.
         let seen_ids = match own.entry.state {
             State::Applied { witness, .. } => {
@@ -775,6 +776,7 @@ impl Examiner<'_> {
         if merges.is_empty() {
             return Ok(false);
         }
+        ancestry.add_nested_acceptances(&mut merges);
         if let Some(fork_rank) = self.find_fork(own, ancestry)? {
             let versions = ancestry.list_ancestors(Some(fork_rank));
             let lost_nodes = ancestry.list_branch_changes((&own.edit).into(), Some(fork_rank));

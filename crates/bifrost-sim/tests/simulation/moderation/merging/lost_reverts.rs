@@ -448,20 +448,23 @@ fn removal_outlasts_an_acceptance_that_loses_together_with_the_next_fix() {
     assert_removal_is_accounted_for(&simulation, &removal);
 }
 
+fn submit_unprotected_fix(simulation: &mut Simulation, title: &str) {
+    let body = Body {
+        title: title.to_owned(),
+        ..get_body(simulation, 1)
+    };
+    let request = EditRequest {
+        protect: Some(false),
+        ..EditRequest::new(make_video(0), body.into())
+    };
+    (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(2));
+}
+
 #[test]
 fn removal_outlasts_the_reapplication_of_an_unprotected_acceptance() {
     let mut simulation = start_community(SimulationConfig::with_roles(40, 2, 4, 1).with_catalog(1));
     let guest = 6;
-    let submit_unprotected_fix = |simulation: &mut Simulation, title| {
-        let mut body = get_body(simulation, 1);
-        body.title = String::from(title);
-        let request = EditRequest {
-            protect: Some(false),
-            ..EditRequest::new(make_video(0), body.into())
-        };
-        (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
-        simulation.run_for(seconds(2));
-    };
     simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5, guest]]);
     add_tag(&mut simulation, guest, "oscar");
     simulation.run_for(seconds(60));
@@ -482,4 +485,31 @@ fn removal_outlasts_the_reapplication_of_an_unprotected_acceptance() {
     submit_unprotected_fix(&mut simulation, "Third");
     heal_partition(&mut simulation);
     assert_removal_is_accounted_for(&simulation, &removal);
+}
+
+#[test]
+fn removal_outlasts_the_acceptance_of_a_lost_acceptance() {
+    let outcomes = [None, Some("noir".to_owned())].map(|added_tag| {
+        let mut simulation = start_partition(41);
+        let removal = create_lost_removal(&mut simulation, |body| body.tags.extend(added_tag));
+        set_title(&mut simulation, 1, "Protected");
+        heal_partition(&mut simulation);
+        accept_queued_edits(&mut simulation);
+        simulation.start(2);
+        simulation.run_for(seconds(60));
+        simulation.stop(2);
+        submit_unprotected_fix(&mut simulation, "Unprotected");
+        simulation.partition(&[vec![0], (1..10).collect()]);
+        accept_queued_edits(&mut simulation);
+        let request = EditRequest {
+            protect: Some(true),
+            ..EditRequest::new(make_video(0), get_body(&simulation, 1).into())
+        };
+        (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+        heal_partition(&mut simulation);
+        accept_queued_edits(&mut simulation);
+        assert!(get_body(&simulation, 0).tags.contains(&"oscar".into()));
+        get_outcome(&simulation, &removal)
+    });
+    assert_eq!(outcomes, [Outcome::Conflict; 2]);
 }
