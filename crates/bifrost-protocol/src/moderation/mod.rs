@@ -31,6 +31,7 @@ mod enforcement;
 mod in_flight;
 mod log;
 mod omissions;
+mod queued_ancestors;
 mod rejections;
 mod review;
 mod revoked_rejections;
@@ -144,6 +145,7 @@ impl Component for Moderation {
             ModerationTimer::OfferOmissions => self.run_omission_round(context),
             ModerationTimer::RetryDecisions => self.retry_deferred_decisions(context),
             ModerationTimer::CheckAppliedEdits => self.check_applied_edits(context),
+            ModerationTimer::CheckQueuedAncestors => self.check_queued_ancestors(context),
             ModerationTimer::ExtendLists => self.extend_lists(context),
         }
     }

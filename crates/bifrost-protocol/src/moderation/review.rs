@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bifrost_record::{
-    Edit, EditId, PeerId, Role, RoleTable, Validity, VerifiedEdit, VideoId, decode, encode,
+    Edit, EditId, PeerId, Role, Validity, VerifiedEdit, VideoId, VideoKey, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
+use super::queued_ancestors::QueuedAncestors;
 use super::{Moderation, QUEUE_PREFIX, decision_polling, in_flight};
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::errors::CommandError;
@@ -77,6 +78,7 @@ pub(super) struct ReviewQueue {
     /// must not use up the rate of requests.
     refused_ids: BTreeSet<IdPrefix64>,
     refusals_expire_at: Instant,
+    pub ancestors: QueuedAncestors,
 }
 
 struct Entry {
@@ -84,6 +86,7 @@ struct Entry {
     change_id: EditId,
     author: PeerId,
     video: VideoId,
+    key: VideoKey,
     /// Whether it is listed although its author is blocked.
     is_in_flight: bool,
     is_proposal: bool,
@@ -91,13 +94,16 @@ struct Entry {
     received_at_ms: u64,
 }
 
-impl Entry {
-    fn is_listed(&self, roles: &RoleTable) -> bool {
-        self.is_in_flight || roles.get_role(&self.author) != Role::Blocked
-    }
-}
-
 impl ReviewQueue {
+    fn is_ancestor(&self, context: &Context, entry: &Entry) -> bool {
+        self.ancestors.is_hidden(context, entry.key, &entry.id)
+    }
+
+    fn is_listed(&self, context: &Context, entry: &Entry) -> bool {
+        (entry.is_in_flight || context.roles.get_role(&entry.author) != Role::Blocked)
+            && !self.is_ancestor(context, entry)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
@@ -118,7 +124,7 @@ impl ReviewQueue {
 
     /// Returns the oldest edit of the most prolific author in the lowest class, if the queue is
     /// over its limit. Edits that are not listed go first.
-    fn choose_eviction(&self, roles: &RoleTable) -> Option<EditId> {
+    fn choose_eviction(&self, context: &Context) -> Option<EditId> {
         if self.entries.len() <= MAX_QUEUE_LENGTH {
             return None;
         }
@@ -128,7 +134,7 @@ impl ReviewQueue {
         }
         let get_rank = |entry: &&Entry| {
             (
-                entry.is_listed(roles),
+                self.is_listed(context, entry),
                 entry.author_class,
                 Reverse(author_counts[&entry.author]),
                 entry.received_at_ms,
@@ -165,7 +171,7 @@ impl Moderation {
                 && filter
                     .author_class
                     .is_none_or(|class| class == entry.author_class)
-                && entry.is_listed(&context.roles)
+                && self.queue.is_listed(context, entry)
         };
         let mut entries: Vec<_> = self.queue.entries.values().filter(is_selected).collect();
         entries.sort_by_key(|entry| (Reverse(entry.author_class), entry.received_at_ms));
@@ -309,7 +315,7 @@ impl Moderation {
             Some(value),
         );
         self.index_queued_edit(context, edit, author_class, context.unix_ms);
-        if let Some(id) = self.queue.choose_eviction(&context.roles) {
+        if let Some(id) = self.queue.choose_eviction(context) {
             self.remove_from_review_queue(context, &id);
         }
         self.restart_offer_rounds(
@@ -331,6 +337,7 @@ impl Moderation {
         winner: &VerifiedEdit,
     ) {
         self.remove_from_review_queue(context, &winner.get_change_id());
+        self.queue.ancestors.handle_winner(context, winner);
         if let Some(has_changed) = self.queue.videos.get_mut(&winner.video())
             && !std::mem::replace(has_changed, true)
         {
@@ -378,6 +385,7 @@ impl Moderation {
 
     pub(super) fn remove_from_review_queue(&mut self, context: &mut Context, id: &EditId) {
         if let Some(entry) = self.queue.entries.remove(&shorten_id(id)) {
+            self.queue.ancestors.remove_edit(entry.key, &entry.id);
             context.write_metadata(
                 Table::Review,
                 &make_review_key(QUEUE_PREFIX, &entry.id.0),
@@ -390,7 +398,7 @@ impl Moderation {
         let entries = &self.queue.entries;
         let author_count = entries
             .values()
-            .filter(|entry| entry.author == *author)
+            .filter(|entry| entry.author == *author && !self.queue.is_ancestor(context, entry))
             .count();
         !entries.contains_key(&shorten_id(id))
             && context.catalog.is_accepting_writes()
@@ -411,7 +419,7 @@ impl Moderation {
 
     fn index_queued_edit(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         edit: &VerifiedEdit,
         author_class: AuthorClass,
         received_at_ms: u64,
@@ -424,11 +432,16 @@ impl Moderation {
         let to_prefix = |id: EditId| shorten_id(&id);
         *self.queue.videos.entry(edit.video()).or_default() |=
             winner_rank.map(|rank| to_prefix(rank.id)) != edit.parent().map(to_prefix);
+        match context.roles.check_edit(edit) {
+            Validity::Revoked => self.queue.ancestors.add_edit(context, edit),
+            _ => self.queue.ancestors.remove_edit(edit.key(), &edit.id()),
+        }
         let entry = Entry {
             id: edit.id(),
             change_id: edit.get_change_id(),
             author: edit.author(),
             video: edit.video(),
+            key: edit.key(),
             is_in_flight: in_flight::is_admitted(context, edit),
             is_proposal: edit.is_protected(),
             author_class,

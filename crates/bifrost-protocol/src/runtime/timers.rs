@@ -115,6 +115,7 @@ pub(crate) enum ModerationTimer {
     ExtendLists,
     RetryDecisions,
     CheckAppliedEdits,
+    CheckQueuedAncestors,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

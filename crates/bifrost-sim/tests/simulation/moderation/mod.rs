@@ -22,6 +22,7 @@ mod missing_versions;
 mod outcomes;
 mod pending_edits;
 mod provenance;
+mod queued_ancestors;
 mod rejected_edits;
 mod removed_descriptions;
 mod replication;
