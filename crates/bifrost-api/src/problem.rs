@@ -244,6 +244,7 @@ impl From<CommandError> for Problem {
                 Self::new(StatusCode::CONFLICT, "merge_conflict", &error)
                     .with_extensions(json!({ "conflict": ConflictDocument::from(cause) }))
             }
+            CommandError::IncompleteRevocation(cause) => Self::from(*cause).with_unknown_outcome(),
             CommandError::Record(error) => error.into(),
             CommandError::Store(error) => error.into(),
         }

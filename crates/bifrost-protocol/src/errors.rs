@@ -53,7 +53,7 @@ fn describe_validity(validity: Validity) -> &'static str {
     }
 }
 
-/// The reason why a command changed nothing.
+/// The reason why a command failed. Except for `IncompleteRevocation`, it changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommandError {
     #[error("only a moderator may do this")]
@@ -81,6 +81,10 @@ pub enum CommandError {
     Conflict(String),
     #[error("the edit cannot be merged: {0}")]
     Merge(ConflictCause),
+    #[error(
+        "the revocation does not yet cover earlier dated records, and this peer retries that step: {0}"
+    )]
+    IncompleteRevocation(Box<CommandError>),
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(transparent)]

@@ -5,6 +5,8 @@
 //! starts now and so has hardly any record to keep. The *final* one has the same date, and also
 //! covers backdated records.
 
+use std::time::Duration;
+
 use bifrost_catalog::principal_scan::list_changed_videos;
 use bifrost_record::{
     IdPrefix128, MAX_IDS_PER_PAGE, RecordId, Revocation, RevocationCommand, Role, RoleTable,
@@ -17,11 +19,15 @@ use crate::Context;
 use crate::catalog::arrivals::ArrivalLog;
 use crate::decisions::{compute_decision_marker, read_review_decision};
 use crate::errors::CommandError;
+use crate::requests::Backoff;
+use crate::runtime::{AuthorityTimer, Timer};
 use crate::store::{StoreError, StoreReader};
 
 /// The last positions of the store, in which a preliminary revocation finds the records of a signer
 /// whose clock is some minutes ahead.
 const RECENT_POSITION_COUNT: u64 = 4096;
+/// The wait after a failed attempt to sign a final revocation, as while a corrupt edit is repaired.
+const COMPLETION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(120));
 
 /// Returns the scopes that keep the stored records of `targets`, and cover all others. They start at
 /// time 0, so that backdating gains nothing. Honest members sign for the allowance, so its scope starts now.
@@ -196,8 +202,13 @@ impl AuthorityComponent {
     ) {
         let targets = (self.list_command_targets(context, command)).unwrap_or_default();
         if targets.is_empty() {
-            let result = self.run_role_command(context, command, &reason);
-            return finish(self, context, result);
+            // It can repeat a command whose final revocation is still missing.
+            let is_unfinished = (list_unfinished_revocations(context).iter())
+                .any(|(_, revocation)| is_subject(&context.roles, command, revocation.target));
+            return match self.run_role_command(context, command, &reason) {
+                Ok(()) if is_unfinished => self.complete_blocks(context, Some(command), finish),
+                result => finish(self, context, result),
+            };
         }
         let (source, arrivals) = (
             RecordSource::new(context),
@@ -228,26 +239,24 @@ impl AuthorityComponent {
                     this.publish_role_command(context, command, &reason, scopes)
                 });
                 match result {
-                    Ok(()) => this.complete_blocks(context, finish),
+                    Ok(()) => this.complete_blocks(context, Some(command), finish),
                     error => finish(this, context, error),
                 }
             },
         );
     }
 
-    /// Completes the commands that a restart interrupted.
+    /// Completes the commands that a restart or an error interrupted.
     pub(crate) fn resume_blocks(&mut self, context: &mut Context) {
-        self.complete_blocks(context, |_, _, result| {
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot complete a block; the next start retries");
-            }
-        });
+        self.complete_blocks(context, None, |_, _, _| {});
     }
 
-    /// Signs the final revocation for each preliminary one of this peer that lacks it.
+    /// Signs the final revocation for each preliminary one of this peer that lacks it, and retries
+    /// those that fail. `finish` gets only the errors of the subject of `command`.
     fn complete_blocks(
         &mut self,
         context: &mut Context,
+        command: Option<RoleCommand>,
         finish: impl FnOnce(&mut Self, &mut Context, CommandResult<()>) + Send + 'static,
     ) {
         let revocations = list_unfinished_revocations(context);
@@ -255,12 +264,37 @@ impl AuthorityComponent {
             return finish(self, context, Ok(()));
         }
         let source = RecordSource::new(context);
-        let complete = move |(id, revocation)| (id, compute_completion(&source, &revocation));
+        let complete = move |(id, revocation): (_, Revocation)| {
+            (
+                id,
+                revocation.target,
+                compute_completion(&source, &revocation),
+            )
+        };
         context.spawn_job(
             move || Vec::from_iter(revocations.into_iter().map(complete)),
             move |this: &mut Self, context, completions| {
-                let result = (completions.into_iter())
-                    .try_for_each(|(id, result)| this.publish_completion(context, id, result?));
+                let (mut result, mut has_failed) = (Ok(()), false);
+                for (id, target, completion) in completions {
+                    let Err(error) = (completion.map_err(Into::into))
+                        .and_then(|completion| this.publish_completion(context, id, completion))
+                    else {
+                        continue;
+                    };
+                    tracing::warn!(%error, %target, "cannot complete a revocation; retrying");
+                    has_failed = true;
+                    if command.is_some_and(|command| is_subject(&context.roles, command, target)) {
+                        result = Err(CommandError::IncompleteRevocation(Box::new(error)));
+                    }
+                }
+                let failure_count = std::mem::take(&mut this.completion_failure_count);
+                if has_failed {
+                    this.completion_failure_count = failure_count.saturating_add(1);
+                    context.advance_timer(
+                        Timer::Authority(AuthorityTimer::CompleteBlocks),
+                        COMPLETION_BACKOFF.compute_delay(failure_count),
+                    );
+                }
                 finish(this, context, result);
             },
         );
@@ -287,6 +321,23 @@ impl AuthorityComponent {
         self.publish_authority_records(context, records);
         self.last_command_ms = last_command_ms;
         Ok(())
+    }
+}
+
+/// Returns whether `command` is one that revokes `target`.
+fn is_subject(roles: &RoleTable, command: RoleCommand, target: Target) -> bool {
+    match (command, target) {
+        (RoleCommand::Block(subject), _) => subject == target,
+        (RoleCommand::SetRole { key, role, .. }, Target::Key(subject)) => {
+            role == Role::Blocked && key == subject
+        }
+        (RoleCommand::SetRole { key, role, .. }, Target::Grant(_)) => {
+            role == Role::Guest && roles.list_target_keys(target).contains(&key)
+        }
+        (RoleCommand::SetRole { key, role, .. }, Target::Appointment(_)) => {
+            role < Role::Moderator && roles.list_target_keys(target).contains(&key)
+        }
+        _ => false,
     }
 }
 

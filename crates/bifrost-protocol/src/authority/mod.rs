@@ -63,6 +63,8 @@ pub(crate) struct AuthorityComponent {
     /// The date of the last record that this peer signed.
     last_command_ms: u64,
     upgrade: upgrade::UpgradeState,
+    /// The consecutive attempts that have left a preliminary revocation without its final one.
+    completion_failure_count: u32,
 }
 
 fn check_batch_count(count: usize) -> Result<(), Violation> {
@@ -133,6 +135,9 @@ impl Component for AuthorityComponent {
             AuthorityTimer::PeriodicSummary => self.send_periodic_summary(context),
             AuthorityTimer::Relay => self.relay_withheld_winners(context),
             AuthorityTimer::SummarizeUnblocks => self.publish_unblock_summaries(context),
+            // Otherwise `Ready` follows.
+            AuthorityTimer::CompleteBlocks if context.is_ready() => self.resume_blocks(context),
+            AuthorityTimer::CompleteBlocks => {}
             AuthorityTimer::Redeem => self.retry_redemption(context),
         }
     }

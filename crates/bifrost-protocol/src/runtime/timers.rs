@@ -104,6 +104,7 @@ pub(crate) enum AuthorityTimer {
     /// Passes on the withheld winners that no kept list has.
     Relay,
     SummarizeUnblocks,
+    CompleteBlocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

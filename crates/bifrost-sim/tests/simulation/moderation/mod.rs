@@ -12,6 +12,7 @@ mod dependent_edits;
 mod fixes;
 mod guest_priority;
 mod history;
+mod interrupted_blocks;
 mod invites;
 mod known_issues_moderation;
 mod late_reapplications;
