@@ -1,0 +1,15 @@
+# A revoked ancestor of the winner was listed for review
+
+**Found by.** A model that tested the core protocol on real processes.
+
+**Symptom.** A blocked member had two edits in flight, and another member had built on the second. The first was listed for review, although accepting it could publish nothing.
+
+**Cause.** Revoked edits do not spread, so neither its holder nor the moderator's peer could follow the winner's parents down to it.
+
+**Fix.** A moderator's peer follows those parents 5 s after a revoked edit enters its queue or another branch wins, and fetches the ones that it lacks. It then hides the edits that it
+has reached. They stay in the queue, and are listed again once the winner no longer builds on them. Dropping them would lose an edit whose holders have left by then.
+
+Cost: one history request for each such video, and up to 12 if they fail. The edit is listed until the check ends, also after a restart. It stays listed if no peer supplies
+the versions, if they number over 4,096, or if only the reapplication of its author's next edit repeats it.
+
+**Test.** `revoked_ancestor_of_the_winner_is_not_listed_for_review`, `revoked_ancestor_is_listed_again_without_its_holders_once_the_winner_is_rolled_back`.
