@@ -9,7 +9,7 @@ first edit offered it for review, and `accept` published the sentence again.
 cannot see that words were added and removed.
 
 **Fix.** An acceptance first fetches the winner's missing ancestors. If the edit is one of them and the merge would change the text, the answer is a conflict. So it is
-if the edit is revoked and no peer supplies them. The review page then offers *Resolve*. Such an edit can still be listed, since only the fetch shows it to be an ancestor.
+if the edit is revoked and no peer supplies them. The review page then offers *Resolve*.
 Cost: one history request for an acceptance across a gap, and `--overwrite` if that history is lost.
 
 A model that tested this showed that it missed an edit that was reapplied together with its author's next one. The search now also follows originals.
@@ -17,4 +17,4 @@ A model that tested this showed that it missed an edit that was reapplied togeth
 **Test.** `acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_removed`,
 `acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_removed`.
 
-**What remains.** Such an edit is still listed. I tried no fix. Expected to fail: `revoked_ancestor_of_the_winner_is_not_listed_for_review`.
+The queue [hides such an edit](bug-ancestor-of-winner-is-listed-for-review.md).

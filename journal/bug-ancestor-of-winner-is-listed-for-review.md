@@ -10,6 +10,9 @@
 has reached. They stay in the queue, and are listed again once the winner no longer builds on them. Dropping them would lose an edit whose holders have left by then.
 
 Cost: one history request for each such video, and up to 12 if they fail. The edit is listed until the check ends, also after a restart. It stays listed if no peer supplies
-the versions, if they number over 4,096, or if only the reapplication of its author's next edit repeats it.
+the versions, or if they number over 4,096.
+
+**Still open.** It also stays listed if only a revoked reapplication of its author's next edit repeats it. Parents do not prove that, and a wrong comparison of the texts would hide an edit
+that needs a review, so I left that case out. Expected to fail: `revoked_edit_that_a_revoked_reapplication_repeats_is_not_listed_for_review`.
 
 **Test.** `revoked_ancestor_of_the_winner_is_not_listed_for_review`, `revoked_ancestor_is_listed_again_without_its_holders_once_the_winner_is_rolled_back`.

@@ -222,9 +222,10 @@ impl Moderation {
         }
         // Accepting an ancestor afterwards would publish the text that `edit` has removed.
         let mut ancestor = parent.clone();
-        while let Some(queued) =
-            ancestor.filter(|ancestor| self.find_queued_change(&ancestor.id()).is_some())
-        {
+        while let Some(queued) = ancestor.filter(|ancestor| {
+            self.find_queued_change(&ancestor.id()).is_some()
+                && !(self.queue.ancestors).is_hidden(context, ancestor.key(), &ancestor.id())
+        }) {
             ancestor = queued.parent().and_then(|id| read_parent(id).ok());
             let (empty, changed) = (Body::default(), &queued.body);
             let base = ancestor.as_ref().map_or(&empty, |base| &base.body);

@@ -461,8 +461,9 @@ fn acceptance_of_an_ancestor_of_the_winner_restores_no_text_that_a_successor_rem
     assert!(simulation.is_showing(0, &removal));
 }
 
-#[test]
-fn acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_removed() {
+/// Blocks member 2, whose tag was reapplied with its next edit and then removed. Returns the addition,
+/// that next edit and its reapplication, once the addition is queued.
+pub(super) fn block_below_a_reapplication() -> (Simulation, [VerifiedEdit; 3]) {
     let mut simulation = start_with_one_video(15);
     simulation.stop(MODERATOR);
     simulation.partition(&[vec![0], vec![2, 4], vec![3, 5, 6, 7, GUEST]]);
@@ -487,6 +488,12 @@ fn acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_rem
     simulation.wait_until(seconds(600), "the offer", |simulation| {
         (list_queue(simulation, 0).iter()).any(|item| item.edit.id() == addition.id())
     });
+    (simulation, [addition, original, reapplication])
+}
+
+#[test]
+fn acceptance_restores_no_text_that_was_reapplied_with_a_later_edit_and_then_removed() {
+    let (mut simulation, [addition, original, reapplication]) = block_below_a_reapplication();
     let input = MergeInput {
         ancestors: vec![reapplication, original],
         ..MergeInput::default()

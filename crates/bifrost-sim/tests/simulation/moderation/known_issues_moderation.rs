@@ -3,7 +3,7 @@
 use bifrost_protocol::authority::AuthorityMessage;
 use bifrost_protocol::message::Message;
 
-use super::dependent_edits::block_below_a_removal;
+use super::dependent_edits::block_below_a_reapplication;
 use super::rejected_edits::{OwnerState, undo_removal_after_rejection};
 use super::replication::redeem_after_restore;
 use super::review::list_queue;
@@ -70,13 +70,13 @@ fn undo_of_a_moderators_rollback_keeps_an_edit_after_an_unblock_that_is_dated_a_
 }
 
 #[test]
-#[should_panic(expected = "known issue: an ancestor of the winner is listed for review")]
-fn revoked_ancestor_of_the_winner_is_not_listed_for_review() {
-    let (mut simulation, _) = block_below_a_removal();
+#[should_panic(expected = "known issue: an edit that a reapplication repeats is listed for review")]
+fn revoked_edit_that_a_revoked_reapplication_repeats_is_not_listed_for_review() {
+    let (mut simulation, _) = block_below_a_reapplication();
     simulation.run_for(seconds(600));
     assert!(
         list_queue(&simulation, 0).is_empty(),
-        "known issue: an ancestor of the winner is listed for review"
+        "known issue: an edit that a reapplication repeats is listed for review"
     );
 }
 
