@@ -246,6 +246,25 @@ fn import_reverts_no_later_correction_of_the_same_field() {
     }
 }
 
+#[test]
+fn second_copy_of_an_export_drops_no_tag_that_the_first_added() {
+    let peer = TestPeer::start_founder();
+    let body = json!({ "title": "Tide", "tags": ["sea"], "protect": false });
+    peer.send_json("PUT", VIDEO_PATH, body);
+    let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
+    for (tags, expected_counts) in [
+        ("sea, crabs", [0, 1, 0]),
+        ("sea, gulls", [0, 0, 1]),
+        ("sea, crabs, gulls", [0, 1, 0]),
+    ] {
+        assert_eq!(
+            import_csv(&peer, &export.replace("sea", tags), &[]),
+            expected_counts,
+            "{tags}"
+        );
+    }
+}
+
 fn assert_older_export_is_skipped(peer: &TestPeer) {
     let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
     let corrected_export = export.replace("Nigth", "Night");
