@@ -96,6 +96,7 @@ impl Context {
             && self.reader.get_winner(edit.key()).is_err()
         {
             self.stage_version(&edit, version.generation);
+            self.advance_timer(Timer::CorruptionRecovery, PROGRESS_INTERVAL);
             self.revalidate_catalog(&RoleChange {
                 keys: [edit.author()].into(),
                 may_invalidate: true,

@@ -175,3 +175,33 @@ fn rollback_after_lost_frames_revokes_no_earlier_edit_that_arrived_again() {
         );
     }
 }
+
+#[test]
+fn peer_with_800_corrupt_winners_that_are_revoked_converges_within_a_minute() {
+    let mut simulation = start_members();
+    let spam = sign_successors(&simulation, VANDAL, VANDAL, 1..801);
+    (0..5).for_each(|index| write_winners(&simulation, index, &spam));
+    simulation.stop(DAMAGED_PEER);
+    for edit in &spam {
+        simulation
+            .get_store(DAMAGED_PEER)
+            .corrupt_winner(edit.key());
+    }
+    let request = make_rollback(&simulation, 0);
+    simulation.call(0, |peer| {
+        peer.start_rollback(request, |result| assert!(result.is_ok()))
+    });
+    simulation.run_for(seconds(65));
+    simulation.start(DAMAGED_PEER);
+    simulation.wait_until(seconds(60), "the repair", |simulation| {
+        simulation
+            .get_store(DAMAGED_PEER)
+            .list_corrupt_winners()
+            .is_empty()
+            && simulation.is_converged()
+    });
+    assert!(
+        spam.iter()
+            .all(|edit| !simulation.is_showing(DAMAGED_PEER, edit))
+    );
+}
