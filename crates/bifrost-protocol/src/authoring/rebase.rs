@@ -214,7 +214,11 @@ impl<'a> Rebase<'a> {
         let is_allowance_closed = !self.roles.is_member(&edit.author())
             && (self.roles.is_blocked(Target::GuestAllowance)
                 || self.roles.get_policy().guest_allowance.per_minute == 0);
-        let needs_review = self.winner.is_protected() || is_allowance_closed;
+        // Members endorse no change that was accepted as another edit.
+        let is_unendorsable = !self.roles.is_member(&edit.author())
+            && own.get_accepting_id().is_some()
+            && (own.decision.as_ref()).is_some_and(|decision| decision.edit == edit.id());
+        let needs_review = self.winner.is_protected() || is_allowance_closed || is_unendorsable;
         if !is_included && !merge.conflicts.is_empty() {
             return Ok(State::Conflict(ConflictCause::Overlap(merge.conflicts)));
         } else if !is_included

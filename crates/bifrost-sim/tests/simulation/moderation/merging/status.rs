@@ -393,3 +393,33 @@ fn each_pending_edit_has_an_event_when_the_winner_outranks_it() {
         );
     }
 }
+
+#[test]
+fn guests_accepted_correction_is_a_conflict_once_a_late_reapplication_undoes_it() {
+    let mut simulation = start_community(SimulationConfig::with_roles(16, 1, 5, 1).with_catalog(1));
+    simulation.partition(&[vec![0], (1..7).collect()]);
+    simulation.run_for(seconds(60));
+    add_tag(&mut simulation, 1, "oscar");
+    simulation.stop(1);
+    let correction = change_body(&mut simulation, 6, |body| {
+        body.tags.pop();
+        body.synopsis += " More.";
+    });
+    simulation.run_for(seconds(30));
+    assert!(simulation.is_showing(2, &correction));
+    set_title(&mut simulation, 0, "Protected");
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    submit_fix(&mut simulation, 0, 0, "Unprotected", false);
+    simulation.run_for(seconds(10));
+    let reapplied_as = get_report(&simulation, &correction).reapplied_as;
+    simulation.start(1);
+    simulation.run_for(seconds(600));
+    let report = get_report(&simulation, &correction);
+    assert_eq!(report.conflict, Some(ConflictCause::Unauthorized));
+    assert_eq!(report.reapplied_as, reapplied_as);
+    assert_eq!(
+        list_own_ids(&simulation, 6, EditFilter::Conflict),
+        [correction.id()]
+    );
+}
