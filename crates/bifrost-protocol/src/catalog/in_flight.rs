@@ -47,7 +47,7 @@ pub(crate) fn find_unjudged_edits(
     if candidates.is_empty() {
         return Ok(UnjudgedEdits::default());
     }
-    let applied = list_applied_changes(roles, &versions);
+    let applied = list_applied_changes(roles, &versions, &BTreeSet::new());
     let candidate_count = candidates.len();
     candidates.retain(|_, version| !applied.contains(reader, &get_change_id(version)));
     let by_id = index_versions(&versions);
@@ -139,11 +139,38 @@ impl Context {
     pub(crate) fn is_change_applied(&self, edit: &VerifiedEdit) -> bool {
         read_versions(&*self.reader, edit.key(), super::MAX_INLINE_VERSION_COUNT).is_ok_and(
             |versions| {
-                list_applied_changes(&self.roles, &versions)
-                    .contains(&*self.reader, &edit.get_change_id())
+                let is_applied = |base_ids: &BTreeSet<EditId>| {
+                    list_applied_changes(&self.roles, &versions, base_ids)
+                        .contains(&*self.reader, &edit.get_change_id())
+                };
+                let read_edit = |id: &EditId| self.reader.get_edit(id).ok()?;
+                is_applied(&BTreeSet::new())
+                    && is_applied(&list_base_ids(&self.roles, edit, read_edit))
             },
         )
     }
+}
+
+/// Lists the nearest ancestors of `edit`, if it is an unrevoked reapplication. An earlier attempt among
+/// those does not have its change: the author has repeated it, because a late merge undid that attempt.
+pub(crate) fn list_base_ids(
+    roles: &RoleTable,
+    edit: &VerifiedEdit,
+    read_edit: impl Fn(&EditId) -> Option<VerifiedEdit>,
+) -> BTreeSet<EditId> {
+    if edit.original().is_none() || roles.check_edit(edit) == Validity::Revoked {
+        return BTreeSet::new();
+    }
+    let read_parent_id = |id: &EditId| {
+        let mut carried = edit.get_headers().list_carried();
+        match carried.find(|headers| headers.get_header_part().compute_id() == *id) {
+            Some(headers) => headers.header.parent,
+            None => read_edit(id)?.parent(),
+        }
+    };
+    (std::iter::successors(edit.parent(), read_parent_id))
+        .take(super::MAX_INLINE_VERSION_COUNT)
+        .collect()
 }
 
 fn read_versions(
@@ -240,11 +267,18 @@ pub(crate) fn is_change_omitted(
 
 /// Lists the changes of the highest valid one of `versions`, and of its ancestors. A reapplication
 /// can also repeat the edits of its author on which its original directly builds, unless their
-/// protection differs.
-fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> AppliedChanges {
+/// protection differs. The ancestors end above the first of `base_ids`.
+fn list_applied_changes(
+    roles: &RoleTable,
+    versions: &[VersionSummary],
+    base_ids: &BTreeSet<EditId>,
+) -> AppliedChanges {
     let by_id = index_versions(versions);
     let mut applied = AppliedChanges::default();
     for version in iter_ancestors(&by_id, find_winner_id(roles, versions)) {
+        if base_ids.contains(&version.rank.id) {
+            break;
+        }
         let header = &version.header.payload;
         let original_id = (header.reapplication).map(|reapplication| reapplication.original);
         for repeated in iter_ancestors(&by_id, original_id) {

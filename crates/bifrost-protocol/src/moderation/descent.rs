@@ -9,7 +9,7 @@ use bifrost_record::{Body, EditId, Field, Rank, Validity, VerifiedEdit};
 
 use super::Moderation;
 use crate::Context;
-use crate::catalog::in_flight::is_change_omitted;
+use crate::catalog::in_flight::{is_change_omitted, list_base_ids};
 use crate::errors::{CommandError, ConflictCause};
 
 /// Limit on the ancestors that the event loop reads in one call.
@@ -80,6 +80,7 @@ impl Moderation {
                 .or_else(|| self.read_held_edit(context, id))
         };
         let original = edit.original().and_then(|id| read_edit(&id));
+        let base_ids = list_base_ids(&context.roles, edit, read_edit);
         let min_rank =
             (original.as_ref()).map_or(edit.rank(), |other| edit.rank().min(other.rank()));
         let mut search = DescentSearch {
@@ -113,7 +114,7 @@ impl Moderation {
                 }
                 continue;
             }
-            if Some(reference.id) == edit.parent() {
+            if Some(reference.id) == edit.parent() || base_ids.contains(&reference.id) {
                 continue;
             }
             let Some(child) = read_edit(&reference.id) else {

@@ -1,6 +1,8 @@
 //! A revoked edit is listed for review only while the winner does not build on it.
 
+use super::decisions::decide_review;
 use super::dependent_edits::block_below_a_removal;
+use super::merging::{add_tag, change_body, get_body};
 use super::review::{list_queue, wait_until_queued};
 use super::revocations::roll_back_key;
 use super::*;
@@ -19,7 +21,7 @@ fn revoked_ancestor_of_the_winner_is_not_listed_for_review() {
     let (mut simulation, [addition, ..]) = block_below_a_removal();
     wait_until_queued(&mut simulation, seconds(600), &[0], &[&addition]);
     assert_queue_stays_empty(&mut simulation);
-    super::merging::add_tag(&mut simulation, 5, "noir");
+    add_tag(&mut simulation, 5, "noir");
     assert!(list_queue(&simulation, 0).is_empty());
     simulation.kill(0);
     simulation.start(0);
@@ -34,4 +36,46 @@ fn revoked_ancestor_is_listed_again_without_its_holders_once_the_winner_is_rolle
     (2..9).for_each(|index| simulation.stop(index));
     roll_back_key(&mut simulation, 3, false);
     wait_until_queued(&mut simulation, seconds(60), &[0], &[&addition]);
+}
+
+#[test]
+fn repeated_correction_stays_queued_although_the_winner_builds_on_its_first_reapplication() {
+    for is_fix_concurrent in [false, true] {
+        let config = SimulationConfig::with_roles(1, 2, 6, 0).with_catalog(1);
+        let mut simulation = start_community(config);
+        simulation.partition(&[vec![0, 4], vec![1, 2, 3, 5, 6, 7]]);
+        add_tag(&mut simulation, 2, "oscar");
+        simulation.stop(2);
+        let removal = change_body(&mut simulation, 3, |body| {
+            body.tags.retain(|tag| tag != "oscar");
+            body.title = "Corrected".into();
+        });
+        for synopsis in ["First.", "Second.", "Third."] {
+            change_body(&mut simulation, 4, |body| body.synopsis = synopsis.into());
+        }
+        simulation.heal();
+        simulation.run_for(seconds(180));
+        assert_eq!(get_title(&simulation, 0, 0), "Corrected");
+        change_body(&mut simulation, 0, |body| body.synopsis = "Fixed.".into());
+        simulation.start(2);
+        simulation.run_for(seconds(120));
+        if is_fix_concurrent {
+            simulation.partition(&[vec![0], (1..8).collect()]);
+        }
+        let addition = list_queue(&simulation, 1).remove(0).edit;
+        decide_review(&mut simulation, 1, &addition, true).unwrap();
+        simulation.run_for(seconds(120));
+        let proposal = list_queue(&simulation, 1).remove(0).edit;
+        assert_eq!(proposal.original(), Some(removal.id()));
+
+        change_body(&mut simulation, 0, |body| body.synopsis = "Again.".into());
+        simulation.heal();
+        simulation.run_for(seconds(900));
+        let has_tag =
+            |simulation: &Simulation| get_body(simulation, 0).tags.contains(&"oscar".into());
+        assert!(has_tag(&simulation));
+        wait_until_queued(&mut simulation, seconds(0), &[1], &[&proposal]);
+        decide_review(&mut simulation, 1, &proposal, true).unwrap();
+        assert!(!has_tag(&simulation));
+    }
 }
