@@ -511,10 +511,7 @@ impl Examiner<'_> {
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
                 false if node.rank == *rank => make_applied(node.rank),
-                false
-                    if self.lacks_shared_change(own, &node, &mut transition.ancestry)
-                        && !own.is_included_in(winner) =>
-                {
+                false if self.lacks_shared_change(own, &node, transition)? => {
                     State::Conflict(ConflictCause::Unauthorized)
                 }
                 false
@@ -1169,33 +1166,58 @@ impl Examiner<'_> {
             && check_own_headers(self.roles, accepting_edit) == Validity::Revoked
     }
 
-    /// Returns whether `merge` lacks a part of `own` that a reapplication left out, because its parent
-    /// had the same change. That parent is revoked, or `merge` is an acceptance that does not build on it.
+    /// Returns whether `merge` and the winner lack a part of `own` that a reapplication left out, because
+    /// its parent had the same change. That parent is revoked, or `merge` is an acceptance that does
+    /// not build on it, or that follows a merge of a lost ancestor of `own`.
     fn lacks_shared_change(
         &self,
         own: &OwnEdit,
         merge: &Node,
-        ancestry: &mut Ancestry<'_>,
-    ) -> bool {
-        let read_parent = |attempt: &VerifiedEdit| self.reader.get_edit(&attempt.parent()?).ok()?;
-        let mut parents = Vec::from_iter(
-            (own.last_reapplication.as_ref().and_then(read_parent))
-                .filter(|parent| self.roles.check_edit(parent) == Validity::Revoked),
-        );
+        transition: &mut Transition<'_>,
+    ) -> Result<bool, ExaminationError> {
+        let ancestry = &mut transition.ancestry;
+        let is_acceptance = !own.entry.reapplications.contains(&merge.rank.id);
         // A revocation can arrive after the acceptance, and a moderator can hold an earlier attempt.
-        if !own.entry.reapplications.contains(&merge.rank.id) {
-            let attempts =
-                (own.entry.reapplications.iter()).filter_map(|id| self.reader.get_edit(id).ok()?);
-            parents.extend(
-                (attempts.filter_map(|attempt| read_parent(&attempt)))
-                    .filter(|parent| !ancestry.is_known_ancestor(parent.rank())),
-            );
-        }
-        !parents.is_empty()
-            && ancestry.read_body(&merge.rank.id).is_some_and(|body| {
+        for id in own.entry.reapplications.iter().rev() {
+            let read_edit = |id: EditId| self.reader.get_edit(&id).ok()?;
+            let Some(parent) = read_edit(*id).and_then(|attempt| read_edit(attempt.parent()?))
+            else {
+                continue;
+            };
+            let is_revoked = own.entry.reapplications.last() == Some(id)
+                && self.roles.check_edit(&parent) == Validity::Revoked;
+            let lacks_part = |body: Body| {
                 !own.compare_text(&body, is_change_included)
-                    && (parents.iter()).any(|parent| !own.has_remainder(&parent.body, &body))
-            })
+                    && !own.has_remainder(&parent.body, &body)
+                    && !own.is_included_in(transition.winner)
+            };
+            if !((is_revoked || is_acceptance)
+                && ancestry.read_body(&merge.rank.id).is_some_and(lacks_part))
+            {
+                continue;
+            }
+            let rank = *parent.rank();
+            match ancestry.find_ancestor(&rank, |node| node.rank == rank) {
+                _ if is_revoked => return Ok(true),
+                Descent::Found(_) => {}
+                Descent::Unknown(child) if self.fetched.can_fetch_parent(&child) => {
+                    return Err(ExaminationError::MissingAncestors {
+                        child: Box::new(child),
+                        min_rank: Box::new(rank),
+                    });
+                }
+                _ => return Ok(true),
+            }
+            let lost_count = self.list_lost_ancestors(own, ancestry, |_| true).len();
+            let mut versions = ancestry.list_ancestors(Some(rank));
+            versions.retain(|node| node.rank < merge.rank);
+            if self.iter_ancestors(own).take(lost_count).any(|lost| {
+                (versions.iter()).any(|node| ancestry.may_merge_edit_of(node, lost.author()))
+            }) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether the accepting edit `node` has the change of `own`. A decision on the last

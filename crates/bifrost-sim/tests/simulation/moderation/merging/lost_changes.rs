@@ -443,3 +443,44 @@ fn accepted_reapplication_is_a_conflict_if_its_lost_parent_had_a_part_of_the_cha
     accept_queued_edits(&mut simulation);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
 }
+
+#[test]
+fn absent_author_has_no_conflict_if_a_fix_removed_a_shared_part_before_the_acceptance() {
+    let mut simulation = start_partition(43);
+    let edit = change_body(&mut simulation, 2, |body| {
+        body.title = "Corrected".into();
+        body.tags.push("noir".into());
+    });
+    add_tag(&mut simulation, 1, "noir");
+    heal_partition(&mut simulation);
+    simulation.stop(2);
+    change_body(&mut simulation, 1, |body| drop(body.tags.pop()));
+    extend_branch(&mut simulation, 1, 2);
+    accept_queued_edits(&mut simulation);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_body(&simulation, 2).title, "Corrected");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
+
+#[test]
+fn accepted_removal_is_a_conflict_if_the_lost_addition_was_accepted_just_before() {
+    let mut simulation = start_partition(44);
+    let addition = add_tag(&mut simulation, 2, "oscar");
+    simulation.stop(2);
+    let removal = change_body(&mut simulation, 3, |body| {
+        body.title = "Corrected".into();
+        body.tags.pop();
+    });
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    simulation.start(2);
+    simulation.run_for(seconds(60));
+    for edit in [&addition, &removal] {
+        let id = get_report(&simulation, edit).reapplied_as.unwrap();
+        (simulation.call(0, |peer| peer.decide_review(&id, true, ""))).unwrap();
+        simulation.run_for(seconds(60));
+    }
+    assert!(get_body(&simulation, 0).tags.contains(&"oscar".into()));
+    assert_eq!(get_outcome(&simulation, &removal), Outcome::Conflict);
+}
