@@ -7,7 +7,7 @@ use bifrost_record::{
     is_change_included, is_change_redundant, is_protection_missing, merge_bodies,
 };
 
-use super::ancestry::{Ancestry, FetchedHistory};
+use super::ancestry::{Ancestry, Descent, FetchedHistory};
 use super::table::{Entry, MergeRecord, State, read_parent};
 use crate::decisions::read_review_decision;
 use crate::message::moderation::ReviewDecision;
@@ -105,10 +105,12 @@ impl OwnEdit {
     }
 
     /// Lists the ranks of the valid edits that have the whole change. No rejection takes one back.
-    /// One on which the last attempt builds is left out, because a late merge has undone it.
+    /// One on which the last attempt builds is left out, because a late merge has undone it. So is
+    /// a reapplication on which an undecided proposal may build, across versions that are not stored.
     pub fn list_valid_attempts(&self, reader: &dyn StoreReader, roles: &RoleTable) -> Vec<Rank> {
         let (last_attempt, fetched) = (self.get_last_attempt(), FetchedHistory::default());
         let mut ancestry = Ancestry::new(reader, &fetched, last_attempt.into());
+        let is_waiting = self.check_admission(roles) == Some(State::Waiting);
         // A recovered reapplication need not be stored.
         let recovered_rank = (self.get_reapplied_witness())
             .filter(|rank| matches!(reader.get_edit(&rank.id), Ok(None)));
@@ -120,7 +122,13 @@ impl OwnEdit {
         .filter(|attempt| roles.check_edit(attempt).is_valid_if_stored())
         .map(|attempt| *attempt.rank())
         .filter(|rank| {
-            rank == last_attempt.rank() || ancestry.find_common_ancestor(*rank) != Some(*rank)
+            if rank == last_attempt.rank() {
+                true
+            } else if is_waiting && *rank != self.entry.rank {
+                ancestry.find_ancestor(rank, |node| node.rank == *rank) == Descent::NotFound
+            } else {
+                ancestry.find_common_ancestor(*rank) != Some(*rank)
+            }
         })
         .chain(recovered_rank)
         .collect()

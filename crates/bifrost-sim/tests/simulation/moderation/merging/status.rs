@@ -423,3 +423,38 @@ fn guests_accepted_correction_is_a_conflict_once_a_late_reapplication_undoes_it(
         [correction.id()]
     );
 }
+
+#[test]
+fn repeated_removal_of_an_absent_author_waits_after_the_parent_of_its_proposal_has_lost() {
+    let (adder, tagger) = (3, 4);
+    let mut simulation = start_with_disk_markers(17);
+    simulation.partition(&[vec![0, tagger], vec![1, AUTHOR, adder, 5, 6, 7, 8, 9]]);
+    add_tag(&mut simulation, adder, "oscar");
+    simulation.stop(adder);
+    let removal = change_body(&mut simulation, AUTHOR, |body| {
+        body.tags.pop();
+        body.title = "Corrected".into();
+    });
+    extend_branch(&mut simulation, tagger, 3);
+    heal_partition(&mut simulation);
+    let first_id = get_report(&simulation, &removal).reapplied_as.unwrap();
+    simulation.stop(AUTHOR);
+    extend_branch(&mut simulation, 0, 2);
+    simulation.start(adder);
+    simulation.run_for(seconds(120));
+    simulation.partition(&[vec![0], (1..10).collect()]);
+    let id = list_review_ids(&simulation)[0];
+    (simulation.call(1, |peer| peer.decide_review(&id, true, ""))).unwrap();
+    simulation.run_for(seconds(120));
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert_ne!(
+        get_report(&simulation, &removal).reapplied_as,
+        Some(first_id)
+    );
+    assert_listed_outcome(&simulation, &removal, Outcome::Waiting);
+    extend_branch(&mut simulation, 0, 1);
+    heal_partition(&mut simulation);
+    assert!(get_body(&simulation, 0).tags.contains(&"oscar".into()));
+    assert_listed_outcome(&simulation, &removal, Outcome::Waiting);
+}
