@@ -69,9 +69,9 @@ impl Moderation {
         ancestors: &[VerifiedEdit],
     ) -> DescentSearch {
         // No valid edit builds on a proposal, but one can build on the original of a reapplication.
-        if context.roles.check_edit(edit) == Validity::Proposal && edit.original().is_none() {
-            return DescentSearch::default();
-        }
+        // For any other proposal, only a held ancestor that accepts it counts.
+        let is_plain_proposal =
+            context.roles.check_edit(edit) == Validity::Proposal && edit.original().is_none();
         let fetched = BTreeMap::from_iter(
             (ancestors.iter().chain(winner).chain([edit])).map(|edit| (edit.id(), edit)),
         );
@@ -118,11 +118,19 @@ impl Moderation {
                 continue;
             }
             let Some(child) = read_edit(&reference.id) else {
-                search.missing.push(reference);
+                search
+                    .missing
+                    .extend((!is_plain_proposal).then_some(reference));
                 continue;
             };
+            // The owner can roll back the decision of an acceptance on which the winner builds.
+            if reapplication.is_none() && child.get_accepted_id() == Some(edit.get_change_id()) {
+                search.is_found = true;
+                continue;
+            }
             let is_same_author = child.author() == edit.author();
-            let can_repeat = is_same_author && child.is_protected() == edit.is_protected();
+            let can_repeat =
+                !is_plain_proposal && is_same_author && child.is_protected() == edit.is_protected();
             let found_id = match child.get_change_id() == edit.get_change_id() {
                 true => Some(child.id()),
                 false => {
@@ -131,7 +139,7 @@ impl Moderation {
             };
             if reapplication.is_some() && !can_repeat {
                 continue;
-            } else if let Some(id) = found_id {
+            } else if let Some(id) = found_id.filter(|_| !is_plain_proposal) {
                 search.is_found = !reapplication.is_some_and(|reapplication| {
                     read_edit(&id)
                         .is_some_and(|found| is_change_omitted(&found, reapplication, read_edit))

@@ -38,10 +38,18 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
         return context.is_rejected(winner)
             && kind.is_some_and(|kind| kind != EndorsementKind::Review);
     } else if winner.is_fix() {
-        // Only the owner revokes a fix, and no moderator may make it revoke one that was always valid.
+        // Only the owner revokes a fix, and no other moderator may make it revoke one that was always valid.
+        let is_own_rejection = || {
+            matches!(
+                read_review_decision(&*context.reader, roles, &winner.get_change_id()),
+                Ok(Some(decision)) if decision.moderator == context.peer_id()
+            )
+        };
         return context.peer_id() == roles.get_owner()
             && context.is_rejected(winner)
-            && (roles.check_edit(winner) == Validity::Revoked || was_reinstated(context, winner));
+            && (roles.check_edit(winner) == Validity::Revoked
+                || was_reinstated(context, winner)
+                || is_own_rejection());
     }
     // Only the rejecting moderator revokes a member's edit, so that its rollback covers that too.
     // The owner takes over the rejections that its removal has kept.

@@ -245,11 +245,17 @@ fn check_revoked_endorsement(
         };
         require!(
             // Only its rejecter or the owner revokes a header, which must need no endorsement. Only the
-            // owner revokes a fix, and only one that another revocation has covered.
+            // owner revokes a fix, and only one that it has rejected or another revocation has covered.
             (!is_covered(header)
                 || copy.edit.header.payload.authority.get_base() != Authority::Guest
                     && (!copy.edit.is_fix()
-                        || revocation.issuer == ledger.keys[0] && was_revoked_before(copy))
+                        || revocation.issuer == ledger.keys[0]
+                            && (was_revoked_before(copy)
+                                || find_rejecting_moderator(
+                                    simulation,
+                                    &revocation.issuer,
+                                    copy.edit.get_change_id()
+                                ) == Some(revocation.issuer)))
                     && is_issuer_responsible())
                 && (!endorsement.iter().chain([header]).any(is_covered)
                     || is_rejected(simulation, &revocation.issuer, copy.edit.get_change_id())),

@@ -79,3 +79,36 @@ fn repeated_correction_stays_queued_although_the_winner_builds_on_its_first_reap
         assert!(!has_tag(&simulation));
     }
 }
+
+#[test]
+fn second_acceptance_after_the_rollback_of_the_first_restores_no_removed_text() {
+    for is_proposal in [false, true] {
+        let config = SimulationConfig::with_roles(1, 2, 4, 0).with_catalog(1);
+        let mut simulation = start_community(config);
+        if is_proposal {
+            change_body(&mut simulation, 0, |body| body.title = "Protected".into());
+        }
+        simulation.partition(&[vec![0], (1..6).collect()]);
+        let edit = add_tag(&mut simulation, 2, "oscar");
+        if !is_proposal {
+            (simulation.call(0, |peer| peer.set_role(edit.author(), Role::Guest))).unwrap();
+        }
+        simulation.heal();
+        wait_until_queued(&mut simulation, seconds(600), &[0, 1], &[&edit]);
+        decide_review(&mut simulation, 1, &edit, true).unwrap();
+        let removal = change_body(&mut simulation, 0, |body| {
+            body.tags.retain(|tag| tag != "oscar")
+        });
+        roll_back_key(&mut simulation, 1, false);
+        wait_until_queued(&mut simulation, seconds(900), &[0], &[&edit]);
+        let result = decide_review(&mut simulation, 0, &edit, true);
+        assert!(
+            matches!(
+                result,
+                Err(bifrost_protocol::authority::CommandError::Merge(_))
+            ),
+            "is_proposal {is_proposal}: {result:?}"
+        );
+        assert!(simulation.is_showing(0, &removal));
+    }
+}

@@ -1,0 +1,11 @@
+# A rollback published a fix that the owner had rejected
+
+**Found by.** A model that tested the moderation rules on real processes.
+
+**Symptom.** An unprotected fix lost to a protected one, and the owner rejected its reapplication. After the rollback of the protected fix, all peers showed the rejected one.
+
+**Cause.** The owner's peer revoked no rejected fix that was always valid, so that no moderator can make it revoke another's fix. That reason does not hold for its own rejection.
+
+**Fix.** It also revokes a winning fix that it has rejected itself. The sweep's checker permits that. Another moderator's rejection still revokes no fix that was always valid.
+
+**Test.** `rollback_publishes_no_fix_whose_reapplication_the_owner_has_rejected`.
