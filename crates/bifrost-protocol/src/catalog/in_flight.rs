@@ -241,7 +241,7 @@ impl AppliedChanges {
 
 /// Returns whether the texts show that `reapplication`, whose original builds on `edit`, was merged
 /// without it, as it is if `edit` is a conflict. It then has other words at the position of that
-/// change, or no part of it.
+/// change. The earlier words show nothing, because a losing successor can have undone the change.
 pub(crate) fn is_change_omitted(
     edit: &VerifiedEdit,
     reapplication: &VerifiedEdit,
@@ -261,8 +261,7 @@ pub(crate) fn is_change_omitted(
         _ => Body::absent(),
     };
     !is_change_included(&base, changed, merged)
-        && (is_change_included(changed, &base, merged)
-            || !merge_bodies(&base, changed, merged).conflicts.is_empty())
+        && !merge_bodies(&base, changed, merged).conflicts.is_empty()
 }
 
 /// Lists the changes of the highest valid one of `versions`, and of its ancestors. A reapplication
