@@ -12,7 +12,8 @@ list without an error, so the block did not keep its edit.
 already did for a corrupt winner with known signers. The entries are in the index, so they outlast a crash. Cost: a moderator with such a winner cannot block, demote or roll back
 anyone until a neighbor has supplied it. If none has it, `store/` must be moved away.
 
-**What remains.** An index that an earlier build has rebuilt or migrated has no such entries. Its lost winners are repaired once a read meets one of them.
+**What remains.** An index that an earlier build has rebuilt or migrated has no such entries. The upgrade starts a scan that has its lost winners repaired
+(`upgrade_lists_a_corrupt_winner_without_a_read`), but a block before the end of that repair still has the bug. No test has such an index.
 
 **Test.** `winners_of_a_lost_segment_are_listed_for_their_authors_before_and_after_their_repair`, `migration_from_format_3_lists_a_corrupt_winner_for_its_author`,
 `revocation_is_refused_while_the_signers_of_a_lost_winner_are_unknown`.

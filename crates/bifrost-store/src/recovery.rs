@@ -155,7 +155,9 @@ pub(crate) fn recover_store(
     let mut engine = Engine::new(appender, checkpoint.totals, replay_bytes);
     let has_lost_frames = recovery.has_lost_frames.get();
     let mut database = Database::new(format.community, log, index);
-    *database.corrupt_winners.needs_scan.get_mut() |= has_lost_frames || is_truncated;
+    // An earlier release did not list the winners that its rebuilds had lost.
+    *database.corrupt_winners.needs_scan.get_mut() |=
+        has_lost_frames || is_truncated || format.is_outdated();
     let dictionaries = load_dictionary_copies(directory).map_err(convert_io_error)?;
     database.codec.add_stored_dictionaries(&dictionaries);
     engine.outdated_format = format.is_outdated().then_some(format);

@@ -90,6 +90,17 @@ fn migration_from_format_3_lists_a_corrupt_winner_for_its_author() {
 }
 
 #[test]
+fn upgrade_lists_a_corrupt_winner_without_a_read() {
+    let copy = copy_store(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0"));
+    let edit = sign_sample_edit(7);
+    crate::corruption::corrupt_edit(copy.path(), &edit);
+    let opened = open_store(copy.path(), u64::MAX);
+    wait_until("the winner is listed", || {
+        opened.store.get_reader().list_corrupt_winners() == [edit.key()]
+    });
+}
+
+#[test]
 fn migration_corrects_totals_that_do_not_match_the_winners() {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0");
     let [(copy, expected), (other_copy, _)] = [201, 202].map(|number| {
