@@ -6,6 +6,9 @@
 
 **Cause.** The owner's peer revoked no rejected fix that was always valid, so that no moderator can make it revoke another's fix. That reason does not hold for its own rejection.
 
-**Fix.** It also revokes a winning fix that it has rejected itself. The sweep's checker permits that. Another moderator's rejection still revokes no fix that was always valid.
+**Fix.** It also revokes a winning fix that it has rejected itself. The sweep's checker permits that.
+
+**Still open.** Another moderator's rejection revokes no fix that was always valid: enforcing it would let any moderator revoke another's fix. Expected to fail:
+`rollback_publishes_no_fix_whose_reapplication_another_moderator_has_rejected`.
 
 **Test.** `rollback_publishes_no_fix_whose_reapplication_the_owner_has_rejected`.

@@ -114,3 +114,13 @@ fn restored_issuer_admits_no_second_key_just_after_the_undo_of_its_rollback() {
         "known issue: an undo reopens an invite before its grants return"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a rollback publishes a fix that a moderator has rejected")]
+fn rollback_publishes_no_fix_whose_reapplication_another_moderator_has_rejected() {
+    assert_eq!(
+        super::rejected_edits::roll_back_above_a_rejected_fix(3),
+        "Video 0",
+        "known issue: a rollback publishes a fix that a moderator has rejected"
+    );
+}

@@ -190,18 +190,25 @@ fn owners_block_keeps_a_fix_whose_reapplication_was_rejected_in_seed_7007346() {
     bifrost_sim::seed_sweep::run_seed(7007346, &[]).unwrap();
 }
 
-#[test]
-fn rollback_publishes_no_fix_whose_reapplication_the_owner_has_rejected() {
-    let mut simulation = start_community(SimulationConfig::with_roles(1, 3, 3, 1).with_catalog(1));
+/// Rolls back the winner after peer `reviewer` has rejected the reapplication of a fix. Returns the title.
+pub(super) fn roll_back_above_a_rejected_fix(reviewer: usize) -> String {
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 4, 2, 1).with_catalog(1));
     simulation.partition(&[vec![0, REVIEWER], (MODERATOR..=GUEST).collect()]);
     submit_fix(&mut simulation, MODERATOR, 0, "Rejected", false);
     submit_fix(&mut simulation, REVIEWER, 0, "Video 0", true);
     simulation.run_for(seconds(10));
     simulation.heal();
     simulation.run_for(seconds(300));
-    let reapplication = super::review::list_queue(&simulation, 0).remove(0).edit;
-    super::decisions::decide_review(&mut simulation, 0, &reapplication, false).unwrap();
+    let reapplication = super::review::list_queue(&simulation, reviewer)
+        .remove(0)
+        .edit;
+    super::decisions::decide_review(&mut simulation, reviewer, &reapplication, false).unwrap();
     super::revocations::roll_back_key(&mut simulation, REVIEWER, false);
     simulation.run_for(seconds(120));
-    assert_eq!(get_title(&simulation, 3, 0), "Video 0");
+    get_title(&simulation, 3, 0)
+}
+
+#[test]
+fn rollback_publishes_no_fix_whose_reapplication_the_owner_has_rejected() {
+    assert_eq!(roll_back_above_a_rejected_fix(0), "Video 0");
 }
