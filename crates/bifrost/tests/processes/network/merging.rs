@@ -44,6 +44,15 @@ async fn publish_edit(cluster: &Cluster, peer: usize, arguments: &str) -> Result
     Ok(status.edit_id)
 }
 
+/// Waits until every peer shows `tags`. After a partition, an earlier edit can cause a conflict first.
+async fn wait_for_tags(cluster: &Cluster, tags: &[&str]) -> Result<()> {
+    for peer in cluster.list_online_honest_peers() {
+        let has_tags = |winner: &Value| winner["tags"] == json!(tags);
+        wait_for_output(cluster, peer, "show VIDEO --local", has_tags).await?;
+    }
+    Ok(())
+}
+
 fn list_values(items: &Value, name: &str) -> Value {
     (items.as_array().into_iter().flatten())
         .map(|item| item[name].clone())
@@ -322,6 +331,7 @@ async fn resolution_of_words_that_a_successor_replaced_needs_the_field() -> Resu
         run_command(cluster, 1, &format!("edit VIDEO {option} --timeout 0"))?;
     }
     cluster.get_emulator().heal_partition();
+    wait_for_tags(cluster, &["a", "b"]).await?;
     wait_for_output(cluster, LAPTOP, "edits", |page| {
         page["edits"][0]["outcome"] == "conflict"
     })
@@ -346,6 +356,7 @@ async fn resolution_builds_on_an_edit_that_arrives_during_its_history_fetch() ->
         run_command(cluster, 1, &format!("edit VIDEO {option}"))?;
     }
     cluster.get_emulator().heal_partition();
+    wait_for_tags(cluster, &["a"]).await?;
     wait_for_output(cluster, LAPTOP, "edits", |page| {
         page["edits"][0]["outcome"] == "conflict"
     })
@@ -399,6 +410,7 @@ async fn create_limited_conflict(cluster: &Cluster, is_demoted: bool) -> Result<
     })
     .await?;
     emulator.heal_partition();
+    wait_for_tags(cluster, &["a", "b"]).await?;
     Ok([get_text(&edit, "edit_id"), get_text(&successor, "author")])
 }
 
@@ -470,8 +482,6 @@ async fn wait_for_conflict(cluster: &Cluster, id: &str) -> Result<()> {
 /// Merges the limited conflict `id` as its form does, which leaves out the tag `noir`.
 async fn open_resolution_form(cluster: &Cluster, id: &str) -> Result<()> {
     wait_for_conflict(cluster, id).await?;
-    let is_final = |winner: &Value| winner["tags"] == json!(["a", "b"]);
-    wait_for_output(cluster, LAPTOP, "show VIDEO", is_final).await?;
     let other = json!({ "title": "Theirs", "tags": ["a", "b"], "synopsis": "" });
     let body = json!({ "edit_id": id, "other": other });
     let client = cluster.get_client(LAPTOP)?;
