@@ -926,8 +926,11 @@ impl Examiner<'_> {
                         return Ok(Some(ConflictCause::Overlap(fields)));
                     }
                 }
+                // In a version that is no merge, a reader can have reverted the merge of a lost ancestor.
+                let mut is_below_reader = false;
                 versions.retain(|node| {
-                    !node.is_merge_of(&known_ids)
+                    is_below_reader |= node.get_merged_id().is_none();
+                    (is_below_reader || !node.is_merge_of(&known_ids))
                         && !own.get_complete_reapplications().contains(&node.rank.id)
                 });
                 match reverts.find_overlaps(ancestry, &versions, current, merged) {
@@ -1212,7 +1215,12 @@ impl Examiner<'_> {
             let mut versions = ancestry.list_ancestors(Some(rank));
             versions.retain(|node| node.rank < merge.rank);
             if self.iter_ancestors(own).take(lost_count).any(|lost| {
-                (versions.iter()).any(|node| ancestry.may_merge_edit_of(node, lost.author()))
+                versions.iter().any(|node| {
+                    ancestry.may_merge_edit_of(node, lost.author())
+                        && (node.original.iter().chain(&node.accepted_id)).any(|id| {
+                            (ancestry.is_same_series([*id, lost.get_change_id()])).unwrap_or(true)
+                        })
+                })
             }) {
                 return Ok(true);
             }

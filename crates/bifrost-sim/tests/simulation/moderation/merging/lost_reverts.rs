@@ -513,3 +513,26 @@ fn removal_outlasts_the_acceptance_of_a_lost_acceptance() {
     });
     assert_eq!(outcomes, [Outcome::Conflict; 2]);
 }
+
+#[test]
+fn later_addition_outlasts_a_second_lost_removal_of_the_same_tag() {
+    let mut simulation = start_partition(45);
+    add_tag(&mut simulation, 6, "oscar");
+    heal_partition(&mut simulation);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    change_body(&mut simulation, 2, |body| drop(body.tags.pop()));
+    add_tag(&mut simulation, 3, "oscar");
+    set_title(&mut simulation, 2, "Later");
+    change_body(&mut simulation, 3, |body| {
+        body.tags.pop();
+        body.title = "Corrected".into();
+    });
+    simulation.stop(3);
+    extend_branch(&mut simulation, 6, 5);
+    heal_partition(&mut simulation);
+    assert!(!get_body(&simulation, 7).tags.contains(&"oscar".into()));
+    let addition = add_tag(&mut simulation, 7, "oscar");
+    simulation.start(3);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &addition), Outcome::Included);
+}
