@@ -12,3 +12,6 @@ and took the winner's descent from it as proof that the change was published.
 also if the branch of that reapplication has really won again.
 
 **Test.** `repeated_removal_of_an_absent_author_waits_after_the_parent_of_its_proposal_has_lost`.
+
+**What remains.** In that last case the edit reads `waiting` in no queue, as before the earlier fix. The examination would have to fetch the proposal's ancestors; I had no time to try that.
+Expected to fail: `reapplied_ancestor_of_the_winner_does_not_wait_after_its_authors_absence`.

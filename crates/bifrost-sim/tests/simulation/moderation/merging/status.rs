@@ -458,3 +458,33 @@ fn repeated_removal_of_an_absent_author_waits_after_the_parent_of_its_proposal_h
     assert!(get_body(&simulation, 0).tags.contains(&"oscar".into()));
     assert_listed_outcome(&simulation, &removal, Outcome::Waiting);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a reapplied ancestor waits behind a proposal")]
+fn reapplied_ancestor_of_the_winner_does_not_wait_after_its_authors_absence() {
+    let mut simulation = start_with_disk_markers(18);
+    simulation.partition(&[vec![0], vec![AUTHOR], vec![1, 3, 4, 5, 6, 7, 8, 9]]);
+    let edit = add_tag(&mut simulation, AUTHOR, "ocean");
+    extend_branch(&mut simulation, 3, 2);
+    simulation.partition(&[vec![0], (1..10).collect()]);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    simulation.stop(AUTHOR);
+    simulation.partition(&[vec![1], (0..10).filter(|index| *index != 1).collect()]);
+    for title in ["First fix", "Second fix", "Third fix"] {
+        set_title(&mut simulation, 0, title);
+    }
+    change_body(&mut simulation, 1, |body| drop(body.tags.pop()));
+    simulation.run_for(seconds(180));
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(180));
+    let proposal_id = get_report(&simulation, &edit).reapplied_as.unwrap();
+    assert!(list_review_ids(&simulation).contains(&proposal_id));
+    heal_partition(&mut simulation);
+    simulation.run_for(seconds(700));
+    assert!(
+        get_outcome(&simulation, &edit) != Outcome::Waiting
+            || list_review_ids(&simulation).contains(&proposal_id),
+        "known issue: a reapplied ancestor waits behind a proposal"
+    );
+}
