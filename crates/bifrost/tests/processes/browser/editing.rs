@@ -98,6 +98,11 @@ fn check_conflicts(scenario: &Scenario) -> Result<()> {
         scenario.patch_video(OTHER, seed_index, json!({ "tags": ["sea, calm"] }))?;
     }
     emulator.heal_partition();
+    for seed_index in [1, 2] {
+        scenario.wait_for_winner(AUTHOR, seed_index, |winner| {
+            winner["tags"] == json!(["sea, calm"])
+        })?;
+    }
     let browser = scenario.select_peer(AUTHOR)?;
     browser.press_control("All my edits")?;
     browser.press_control("Conflicts")?;

@@ -644,6 +644,15 @@ async fn whole_text_of_a_merged_correction_resolves_the_earlier_conflict() -> Re
         patch_synopsis(&cluster, VANDAL, synopsis).await?;
     }
     cluster.get_emulator().heal_partition();
+    let show_command = format!("show {}", make_video_id(1));
+    wait_until_value(
+        &cluster,
+        [AUTHOR],
+        &show_command,
+        "/synopsis",
+        json!("Dusk"),
+    )
+    .await?;
     wait_until_value(
         &cluster,
         [AUTHOR],
