@@ -562,21 +562,27 @@ async fn history_does_not_call_an_included_edit_a_conflict() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn history_does_not_call_the_conflict_of_a_removal_merged() -> Result<()> {
-    let losing_texts = [
-        "One two gray three four five six",
-        "One two three four five six",
-        "One two three four five",
-    ];
     let winning_texts = [
         "One two three gold five six",
         "One two three five six",
         "One two five six",
         "One lime two five six",
     ];
-    assert_eq!(
-        get_losing_relation(&losing_texts, &winning_texts, "conflict").await?,
-        "unknown"
-    );
+    // The second edit removes only the word of the first, or also a word beside it.
+    for (second_text, outcome) in [
+        ("One two three four five six", "included"),
+        ("One two four five six", "conflict"),
+    ] {
+        let losing_texts = [
+            "One two gray three four five six",
+            second_text,
+            second_text.trim_end_matches(" six"),
+        ];
+        assert_eq!(
+            get_losing_relation(&losing_texts, &winning_texts, outcome).await?,
+            "unknown"
+        );
+    }
     Ok(())
 }
 
