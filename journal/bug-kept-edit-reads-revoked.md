@@ -1,12 +1,13 @@
-# Open: an edit that a block kept reads `revoked`
+# An edit that a block kept read `revoked`
 
 **Found by.** The seed sweep, with seed 9200289.
 
 **Symptom.** A member's edit was reapplied twice. A later block of that member listed the edit and its last reapplication as kept, and the first reapplication as revoked.
 The member's peer reported the edit as `revoked`.
 
-**Cause.** Not traced.
+**Cause.** The member's disk was full when it signed the second reapplication, and it was then killed. The next examination found that reapplication in the winner's history
+and added it to the entry, but took the state from the first one, which it had already loaded.
 
-**Fix.** None was tried.
+**Fix.** If the state would be `revoked`, the examination loads the recovered reapplication first.
 
-**Test.** `edit_that_a_block_kept_is_not_reported_as_revoked_in_seed_9200289` is expected to fail. It depends on the protocol's exact schedule.
+**Test.** `edit_that_a_block_kept_is_not_reported_as_revoked_in_seed_9200289`, which shows the cause only under the protocol's present schedule.

@@ -116,6 +116,13 @@ impl Examiner<'_> {
         if let Some(transition) = &mut transition {
             recover_reapplications(&mut edits, &mut transition.ancestry);
             for own in &mut edits {
+                // The revocation of a reapplication does not apply once a later one is recovered.
+                if let Some(id) = own.entry.reapplications.last()
+                    && own.get_last_attempt().id() != *id
+                    && own.check_admission(self.roles) == Some(State::Revoked)
+                {
+                    own.last_reapplication = self.reader.get_edit(id).ok().flatten();
+                }
                 let (winner, ancestry) = ((transition.winner, is_fork), &mut transition.ancestry);
                 let id = find_lost_reapplication(own, self.roles, winner, ancestry, self.fetched)?;
                 let reapplications = &mut own.entry.reapplications;

@@ -292,7 +292,6 @@ fn edit_has_an_outcome_after_a_crash_in_seed_7047534() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: OutcomeIsTrue")]
 fn edit_that_a_block_kept_is_not_reported_as_revoked_in_seed_9200289() {
-    run_seed(9200289, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(9200289, &[]).unwrap();
 }
