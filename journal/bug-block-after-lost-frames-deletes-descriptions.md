@@ -13,7 +13,8 @@ already did for a corrupt winner with known signers. The entries are in the inde
 anyone until a neighbor has supplied it. If none has it, `store/` must be moved away.
 
 **What remains.** An index that an earlier build has rebuilt or migrated has no such entries. The upgrade starts a scan that has its lost winners repaired
-(`upgrade_lists_a_corrupt_winner_without_a_read`), but a block before the end of that repair still has the bug. No test has such an index.
+(`upgrade_lists_a_corrupt_winner_without_a_read`), but a block before the end of that repair still has the bug.
+`upgrade_of_a_rebuilt_index_lists_a_lost_winner_for_its_author` opens a store that release 0.4.0 has rebuilt, and is expected to fail.
 
 **Test.** `winners_of_a_lost_segment_are_listed_for_their_authors_before_and_after_their_repair`, `migration_from_format_3_lists_a_corrupt_winner_for_its_author`,
 `revocation_is_refused_while_the_signers_of_a_lost_winner_are_unknown`.

@@ -10,5 +10,7 @@
 before the next requests; it gave 27 a second, and would slow down with the author's number of videos.
 
 **What remains.** At that rate, more than about 37,000 such winners still need over 10 minutes. Moving `store/` away avoids the wait.
+With 2 million descriptions, a log segment has about 55,000 winners, which need 91 a second. The simulator gives 50, so
+`revoked_corrupt_winners_are_repaired_at_the_rate_of_one_segment_in_10_minutes` is expected to fail.
 
 **Test.** `peer_with_800_corrupt_winners_that_are_revoked_converges_within_a_minute`.

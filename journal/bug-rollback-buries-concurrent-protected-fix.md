@@ -22,4 +22,7 @@ a supplement on a gap in the history, because a fix that was unprotected on purp
 Cost: the fix stays buried until the owner's peer is online. A holder that lacks the parent of the rolled-back fix keeps offering an ancestor, at most every 10 minutes.
 The sweep's check of supplements now also permits a fix that the rollback covers, if the issuer is the owner and the fix outranks a concurrent protected one.
 
+**What remains.** The limit of 64 supplements per rollback does not stop these, but they count towards it. Each leaves one fewer for guests' edits that the rollback omitted,
+and an unlisted edit can be endorsed again. No fix was attempted. `supplement_for_a_buried_fix_does_not_count_towards_the_limit` is expected to fail.
+
 **Test.** `rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_the_owner_lacks`. `rollback_in_a_partition_buries_no_concurrent_fix`, and the other tests of `moderation::buried_fixes`.

@@ -101,6 +101,28 @@ fn upgrade_lists_a_corrupt_winner_without_a_read() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an index that 0.4.0 has rebuilt omits lost winners")]
+fn upgrade_of_a_rebuilt_index_lists_a_lost_winner_for_its_author() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.4.0-rebuilt");
+    let community = std::fs::read_to_string(source.join("community_id")).unwrap();
+    let community = community.parse().unwrap();
+    let copy = copy_store(&source.join("store"));
+    let opened =
+        bifrost_store::open(copy.path(), community, StoreOptions::default(), |_| {}).unwrap();
+    let reader = opened.store.get_reader();
+    // One author has signed both winners.
+    let [lost_key, kept_key] = [1, 3].map(|number| VideoId::V1([number; 20]).compute_key());
+    let author = reader.get_winner(kept_key).unwrap().unwrap().author();
+    let keys = list_possibly_affected_videos(&*reader, [Principal::Key(author)]).unwrap();
+    assert!(keys.contains(&kept_key));
+    assert!(reader.get_winner(lost_key).is_err());
+    assert!(
+        keys.contains(&lost_key),
+        "known issue: an index that 0.4.0 has rebuilt omits lost winners"
+    );
+}
+
+#[test]
 fn migration_corrects_totals_that_do_not_match_the_winners() {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0");
     let [(copy, expected), (other_copy, _)] = [201, 202].map(|number| {

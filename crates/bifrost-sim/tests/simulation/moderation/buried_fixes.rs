@@ -1,11 +1,13 @@
 //! Edits that cite a rolled-back fix bury no concurrent protected fix that the owner lacked.
 
-use bifrost_record::{RecordId, RevocationCommand};
+use bifrost_record::{EndorsementKind, RecordId, RevocationCommand};
 
 use super::merging::{add_tag, get_body};
 use super::review::{list_queue, wait_until_queued};
 use super::revocations::{roll_back_key, wait_until_titles};
+use super::rollback::get_unix_ms;
 use super::*;
+use crate::sync::{sign_successors, write_winners};
 
 const TARGET: usize = 1;
 const FIX_AUTHOR: usize = 2;
@@ -155,4 +157,62 @@ fn fix_on_which_the_rolled_back_one_builds_revokes_no_citing_edit() {
 #[test]
 fn rollback_in_a_partition_buries_no_concurrent_fix_in_seed_8001562() {
     bifrost_sim::seed_sweep::run_seed(8001562, &[]).unwrap();
+}
+
+/// Rolls back [`TARGET`]. A member then reports 64 edits of a guest that it had endorsed, so that each needs its own
+/// supplement. Returns how many of them the supplements list.
+fn count_listed_guest_edits(has_buried_fix: bool) -> usize {
+    let (holder, guest) = (4, 5);
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 3, 2, 1).with_catalog(1));
+    simulation.stop(holder);
+    simulation.stop(guest);
+    let snapshot = simulation.take_snapshot(holder);
+    simulation.partition(&[vec![0, TARGET, 3], vec![FIX_AUTHOR]]);
+    if has_buried_fix {
+        submit_fix(&mut simulation, FIX_AUTHOR, 0, "Protected", true);
+    }
+    let context = simulation.get_signing_context(TARGET, get_unix_ms(&simulation));
+    let (community, kind) = (simulation.get_community(), EndorsementKind::Allowance);
+    let edits = sign_successors(&simulation, guest, guest, 1..65);
+    let edits = Vec::from_iter(edits.iter().map(|edit| {
+        let endorser = simulation.get_identity(TARGET);
+        (endorser.endorse_edit(&community, edit, kind, context)).unwrap()
+    }));
+    simulation.run_for(seconds(30));
+    roll_back_cited_fixes(&mut simulation, 1);
+    simulation.stop(TARGET);
+    simulation.stop(3);
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    assert_eq!(
+        list_supplement_ids(&simulation).len(),
+        usize::from(has_buried_fix)
+    );
+    let is_listed = |edit: &&VerifiedEdit| {
+        // A peer searches for omitted edits when it first receives the rollback.
+        simulation.restore(holder, &snapshot);
+        write_winners(&simulation, holder, std::slice::from_ref(edit));
+        simulation.start(holder);
+        let is_listed = simulation.run_until(seconds(900), |simulation| {
+            (simulation.get_peer(0).get_roles()).is_change_rolled_back(edit.get_headers())
+        });
+        simulation.stop(holder);
+        is_listed
+    };
+    edits.iter().take_while(is_listed).count()
+}
+
+#[test]
+fn rollback_has_64_supplements_for_guest_edits() {
+    assert_eq!(count_listed_guest_edits(false), 64);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a buried fix uses up a supplement; 63 edits are listed")]
+fn supplement_for_a_buried_fix_does_not_count_towards_the_limit() {
+    let listed_count = count_listed_guest_edits(true);
+    assert_eq!(
+        listed_count, 64,
+        "known issue: a buried fix uses up a supplement; {listed_count} edits are listed"
+    );
 }

@@ -176,10 +176,10 @@ fn rollback_after_lost_frames_revokes_no_earlier_edit_that_arrived_again() {
     }
 }
 
-#[test]
-fn peer_with_800_corrupt_winners_that_are_revoked_converges_within_a_minute() {
+/// Starts [`DAMAGED_PEER`] with `winner_count` corrupt winners that a rollback has revoked. Returns them.
+fn start_with_revoked_corrupt_winners(winner_count: u64) -> (Simulation, Vec<VerifiedEdit>) {
     let mut simulation = start_members();
-    let spam = sign_successors(&simulation, VANDAL, VANDAL, 1..801);
+    let spam = sign_successors(&simulation, VANDAL, VANDAL, 1..winner_count + 1);
     (0..5).for_each(|index| write_winners(&simulation, index, &spam));
     simulation.stop(DAMAGED_PEER);
     for edit in &spam {
@@ -187,12 +187,21 @@ fn peer_with_800_corrupt_winners_that_are_revoked_converges_within_a_minute() {
             .get_store(DAMAGED_PEER)
             .corrupt_winner(edit.key());
     }
-    let request = make_rollback(&simulation, 0);
+    let request = RollbackRequest {
+        is_confirmed: true,
+        ..make_rollback(&simulation, 0)
+    };
     simulation.call(0, |peer| {
         peer.start_rollback(request, |result| assert!(result.is_ok()))
     });
     simulation.run_for(seconds(65));
     simulation.start(DAMAGED_PEER);
+    (simulation, spam)
+}
+
+#[test]
+fn peer_with_800_corrupt_winners_that_are_revoked_converges_within_a_minute() {
+    let (mut simulation, spam) = start_with_revoked_corrupt_winners(800);
     simulation.wait_until(seconds(60), "the repair", |simulation| {
         simulation
             .get_store(DAMAGED_PEER)
@@ -203,5 +212,28 @@ fn peer_with_800_corrupt_winners_that_are_revoked_converges_within_a_minute() {
     assert!(
         spam.iter()
             .all(|edit| !simulation.is_showing(DAMAGED_PEER, edit))
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: revoked corrupt winners are repaired too slowly")]
+fn revoked_corrupt_winners_are_repaired_at_the_rate_of_one_segment_in_10_minutes() {
+    /// A log segment has 64 MiB, and a catalog of 2 million descriptions 2.46 GB.
+    const SEGMENT_WINNER_COUNT: u64 = (64 << 20) / 1230;
+    const WINNER_COUNT: u64 = 1000;
+    let (mut simulation, _) = start_with_revoked_corrupt_winners(WINNER_COUNT);
+    let count_corrupt_winners = |simulation: &Simulation| {
+        let store = simulation.get_store(DAMAGED_PEER);
+        store.list_corrupt_winners().len() as u64
+    };
+    simulation.wait_until(seconds(60), "the first repair", |simulation| {
+        count_corrupt_winners(simulation) < WINNER_COUNT
+    });
+    let repair_time = simulation.wait_until(seconds(60), "the last repair", |simulation| {
+        count_corrupt_winners(simulation) == 0
+    });
+    assert!(
+        repair_time <= seconds(600) * WINNER_COUNT as u32 / SEGMENT_WINNER_COUNT as u32,
+        "known issue: revoked corrupt winners are repaired too slowly; {WINNER_COUNT} took {repair_time:?}"
     );
 }

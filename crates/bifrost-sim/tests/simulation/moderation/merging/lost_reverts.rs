@@ -406,6 +406,58 @@ fn removal_is_not_proposed_again_over_a_restoration_that_builds_on_it() {
     );
 }
 
+/// Lets peer 2 add `added_tags`, peer 3 remove the first, and `restoring_author` restore it. All lose to a
+/// protected fix, and peer 3 lacks the restoration. Returns its outcome once all proposals are accepted.
+fn accept_proposals_around_restoration(added_tags: &[&str], restoring_author: usize) -> Outcome {
+    let mut simulation = start_partition(37);
+    let addition = change_body(&mut simulation, 2, |body| {
+        (body.tags).extend(added_tags.iter().map(|tag| tag.to_string()))
+    });
+    let removal = change_body(&mut simulation, 3, |body| {
+        body.tags.retain(|tag| tag != added_tags[0])
+    });
+    extend_branch(&mut simulation, 6, 3);
+    let holders = [2, 4];
+    simulation.partition(&[holders.to_vec(), vec![0, 3, 5], RIGHT.to_vec()]);
+    let restoration = add_tag(&mut simulation, restoring_author, added_tags[0]);
+    simulation.run_for(seconds(30));
+    holders.into_iter().for_each(|index| simulation.stop(index));
+    heal_partition(&mut simulation);
+    extend_branch(&mut simulation, 1, 1);
+    simulation.stop(3);
+    (holders.into_iter()).for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(120));
+    assert!(!simulation.get_store(3).has_durable_edit(&restoration));
+    simulation.start(3);
+    simulation.run_for(seconds(60));
+    for edit in [&addition, &restoration] {
+        accept_reapplication(&mut simulation, edit);
+    }
+    assert_eq!(get_outcome(&simulation, &restoration), Outcome::Reapplied);
+    accept_reapplication(&mut simulation, &removal);
+    get_outcome(&simulation, &restoration)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the removal of a part is proposed over its restoration")]
+fn removal_of_a_part_of_an_addition_is_not_proposed_again_over_its_restoration() {
+    assert_eq!(
+        accept_proposals_around_restoration(&["oscar", "noir"], 2),
+        Outcome::Reapplied,
+        "known issue: the removal of a part is proposed over its restoration"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a removal is proposed over a third author's restoration")]
+fn removal_is_not_proposed_again_over_the_restoration_of_a_third_author() {
+    assert_eq!(
+        accept_proposals_around_restoration(&["oscar"], 4),
+        Outcome::Reapplied,
+        "known issue: a removal is proposed over a third author's restoration"
+    );
+}
+
 #[test]
 fn edit_that_a_merged_successor_partly_undid_is_reapplied() {
     let mut simulation = start_partition(38);
