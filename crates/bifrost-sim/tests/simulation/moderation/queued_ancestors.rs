@@ -1,5 +1,8 @@
 //! A revoked edit is listed for review only while the winner does not build on it.
 
+use bifrost_protocol::authority::CommandError;
+use bifrost_protocol::moderation::MergeInput;
+
 use super::decisions::decide_review;
 use super::dependent_edits::block_below_a_removal;
 use super::merging::{add_tag, change_body, get_body};
@@ -103,12 +106,40 @@ fn second_acceptance_after_the_rollback_of_the_first_restores_no_removed_text() 
         wait_until_queued(&mut simulation, seconds(900), &[0], &[&edit]);
         let result = decide_review(&mut simulation, 0, &edit, true);
         assert!(
-            matches!(
-                result,
-                Err(bifrost_protocol::authority::CommandError::Merge(_))
-            ),
+            matches!(result, Err(CommandError::Merge(_))),
             "is_proposal {is_proposal}: {result:?}"
         );
         assert!(simulation.is_showing(0, &removal));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second acceptance reports a false overlap")]
+fn second_acceptance_succeeds_if_the_rolled_back_one_lacked_the_change() {
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 4, 0).with_catalog(1));
+    change_body(&mut simulation, 0, |body| body.title = "Protected".into());
+    let proposal = add_tag(&mut simulation, 2, "oscar");
+    wait_until_queued(&mut simulation, seconds(600), &[0, 1], &[&proposal]);
+    let mut resolution = get_body(&simulation, 1);
+    resolution.synopsis = "Spam".into();
+    let input = MergeInput {
+        resolution: Some(resolution),
+        ..MergeInput::default()
+    };
+    (simulation.call(1, |peer| {
+        peer.accept_reviewed_edit(&proposal.id(), input, "")
+    }))
+    .unwrap();
+    simulation.run_for(seconds(10));
+    change_body(&mut simulation, 0, |body| {
+        body.synopsis = "Corrected".into()
+    });
+    roll_back_key(&mut simulation, 1, false);
+    wait_until_queued(&mut simulation, seconds(900), &[0], &[&proposal]);
+    let result = decide_review(&mut simulation, 0, &proposal, true);
+    assert!(
+        !matches!(result, Err(CommandError::Merge(_))),
+        "known issue: a second acceptance reports a false overlap; {result:?}"
+    );
+    assert_eq!(get_body(&simulation, 0).tags, proposal.body.tags);
 }

@@ -1,8 +1,10 @@
 //! A removed moderator's fix and a blocked guest's edit reach review, and no undo ends their rejection.
 
+use bifrost_protocol::authoring::Outcome;
 use bifrost_protocol::message::Message;
-use bifrost_record::RevocationCommand;
+use bifrost_record::{Body, RevocationCommand};
 
+use super::merging::get_report;
 use super::review::wait_until_queued;
 use super::revocations::get_target;
 use super::*;
@@ -190,12 +192,23 @@ fn owners_block_keeps_a_fix_whose_reapplication_was_rejected_in_seed_7007346() {
     bifrost_sim::seed_sweep::run_seed(7007346, &[]).unwrap();
 }
 
-/// Rolls back the winner after peer `reviewer` has rejected the reapplication of a fix. Returns the title.
-pub(super) fn roll_back_above_a_rejected_fix(reviewer: usize) -> String {
+/// Rolls back the winner after peer `reviewer` has rejected the reapplication of the fixes with `bodies`.
+/// Returns the title of the video, if it has a description.
+fn roll_back_above_rejected_fixes(
+    reviewer: usize,
+    video_number: u64,
+    bodies: &[Body],
+) -> Option<String> {
     let mut simulation = start_community(SimulationConfig::with_roles(1, 4, 2, 1).with_catalog(1));
     simulation.partition(&[vec![0, REVIEWER], (MODERATOR..=GUEST).collect()]);
-    submit_fix(&mut simulation, MODERATOR, 0, "Rejected", false);
-    submit_fix(&mut simulation, REVIEWER, 0, "Video 0", true);
+    let fixes = Vec::from_iter(bodies.iter().map(|body| {
+        let request = EditRequest {
+            protect: Some(false),
+            ..EditRequest::new(make_video(video_number), body.clone().into())
+        };
+        (simulation.call(MODERATOR, |peer| peer.submit_edit(request))).unwrap()
+    }));
+    let winner = submit_fix(&mut simulation, REVIEWER, video_number, "Video 0", true);
     simulation.run_for(seconds(10));
     simulation.heal();
     simulation.run_for(seconds(300));
@@ -203,12 +216,43 @@ pub(super) fn roll_back_above_a_rejected_fix(reviewer: usize) -> String {
         .remove(0)
         .edit;
     super::decisions::decide_review(&mut simulation, reviewer, &reapplication, false).unwrap();
+    for fix in &fixes {
+        assert_eq!(get_report(&simulation, fix).outcome, Outcome::Rejected);
+    }
     super::revocations::roll_back_key(&mut simulation, REVIEWER, false);
     simulation.run_for(seconds(120));
-    get_title(&simulation, 3, 0)
+    assert!(!simulation.is_showing(3, &winner));
+    (simulation.get_shown(3, make_video(video_number))).map(|winner| winner.body.title.clone())
+}
+
+pub(super) fn roll_back_above_a_rejected_fix(reviewer: usize) -> String {
+    roll_back_above_rejected_fixes(reviewer, 0, &[make_body("Rejected")]).unwrap()
 }
 
 #[test]
 fn rollback_publishes_no_fix_whose_reapplication_the_owner_has_rejected() {
     assert_eq!(roll_back_above_a_rejected_fix(0), "Video 0");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback publishes a moderator's rejected creation")]
+fn rollback_publishes_no_creation_whose_reapplication_the_owner_has_rejected() {
+    // With another title than the winning creation, this one would be a conflict.
+    let mut body = make_body("Video 0");
+    body.tags.push("oscar".into());
+    assert_eq!(
+        roll_back_above_rejected_fixes(0, 1, &[body]),
+        None,
+        "known issue: a rollback publishes a moderator's rejected creation"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback publishes the first of two rejected fixes")]
+fn rollback_publishes_no_fix_whose_shared_reapplication_the_owner_has_rejected() {
+    assert_eq!(
+        roll_back_above_rejected_fixes(0, 0, &["First", "Second"].map(make_body)).unwrap(),
+        "Video 0",
+        "known issue: a rollback publishes the first of two rejected fixes"
+    );
 }

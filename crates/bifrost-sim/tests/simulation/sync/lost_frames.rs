@@ -237,3 +237,48 @@ fn revoked_corrupt_winners_are_repaired_at_the_rate_of_one_segment_in_10_minutes
         "known issue: revoked corrupt winners are repaired too slowly; {WINNER_COUNT} took {repair_time:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a neighbor's absence does not replace a corrupt winner")]
+fn corrupt_winner_that_was_rolled_back_is_repaired_without_a_holder() {
+    let mut simulation = start_members();
+    let (holders, neighbors) = ([0, VANDAL], [1, 2]);
+    neighbors
+        .into_iter()
+        .for_each(|index| simulation.stop(index));
+    let spam = sign_successors(&simulation, VANDAL, VANDAL, 1..2);
+    for index in [0, DAMAGED_PEER, VANDAL] {
+        write_winners(&simulation, index, &spam);
+    }
+    simulation.stop(DAMAGED_PEER);
+    let key = spam[0].key();
+    simulation.get_store(DAMAGED_PEER).corrupt_winner(key);
+    let request = make_rollback(&simulation, 0);
+    simulation.call(0, |peer| {
+        peer.start_rollback(request, |result| assert!(result.is_ok()))
+    });
+    simulation.run_for(seconds(65));
+    neighbors
+        .into_iter()
+        .for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(120));
+    for index in neighbors {
+        let [version, expected] =
+            [index, 0].map(|index| simulation.get_store(index).get_winner_version(key));
+        assert_eq!(version, expected);
+        assert!(!simulation.get_store(index).has_durable_edit(&spam[0]));
+    }
+    holders.into_iter().for_each(|index| simulation.stop(index));
+    simulation.start(DAMAGED_PEER);
+    simulation.run_for(seconds(600));
+    assert!(simulation.is_ready(DAMAGED_PEER));
+    let is_repaired =
+        |simulation: &Simulation| simulation.get_store(DAMAGED_PEER).get_winner(key) == Ok(None);
+    let was_repaired = is_repaired(&simulation);
+    simulation.start(0);
+    simulation.wait_until(seconds(600), "the repair from a holder", is_repaired);
+    assert!(
+        was_repaired,
+        "known issue: a neighbor's absence does not replace a corrupt winner"
+    );
+}
