@@ -936,7 +936,9 @@ impl Examiner<'_> {
                 // In a version that is no merge, a reader can have reverted the merge of a lost ancestor.
                 let mut is_below_reader = false;
                 versions.retain(|node| {
-                    is_below_reader |= node.get_merged_id().is_none();
+                    is_below_reader = is_below_reader
+                        || node.get_merged_id().is_none()
+                            && may_change_same_field(node, ancestry, [current, merged]);
                     (is_below_reader || !node.is_merge_of(&known_ids))
                         && !own.get_complete_reapplications().contains(&node.rank.id)
                 });
@@ -1218,10 +1220,22 @@ impl Examiner<'_> {
                 }
                 _ => return Ok(true),
             }
-            let lost_count = self.list_lost_ancestors(own, ancestry, |_| true).len();
+            let lost_ids = self.list_lost_ancestors(own, ancestry, |_| true);
+            // The reapplication has also left out the parts that a successor undid.
+            if !own.merge_record.undoing_ids.is_empty()
+                && !own.is_merge_outdated
+                && let (Some(base), Some(body)) =
+                    (own.get_base(), ancestry.read_body(&merge.rank.id))
+            {
+                let (change, _) =
+                    (transition.rebase).compute_remaining_change(own, &base, None, &[], &lost_ids);
+                if is_change_included(&base, &change.body, &body) {
+                    continue;
+                }
+            }
             let mut versions = ancestry.list_ancestors(Some(rank));
             versions.retain(|node| node.rank < merge.rank);
-            if self.iter_ancestors(own).take(lost_count).any(|lost| {
+            if self.iter_ancestors(own).take(lost_ids.len()).any(|lost| {
                 versions.iter().any(|node| {
                     ancestry.may_merge_edit_of(node, lost.author())
                         && (node.original.iter().chain(&node.accepted_id)).any(|id| {
@@ -1407,6 +1421,24 @@ fn list_possible_equal_changes(
         }
         _ => Vec::new(),
     }
+}
+
+/// Returns whether `node` can have changed a field in which `current` and `merged` differ.
+fn may_change_same_field(
+    node: &Node,
+    ancestry: &Ancestry<'_>,
+    [current, merged]: [&Body; 2],
+) -> bool {
+    let [Some(parent), Some(body)] =
+        [node.parent, Some(node.rank.id)].map(|id| ancestry.read_body(&id?))
+    else {
+        return true;
+    };
+    parent.deleted != body.deleted
+        || current.deleted != merged.deleted
+        || parent.title != body.title && current.title != merged.title
+        || parent.tags != body.tags && current.tags != merged.tags
+        || parent.synopsis != body.synopsis && current.synopsis != merged.synopsis
 }
 
 /// Returns the oldest own version since the fork that made the same change of the text as `own`.

@@ -94,31 +94,6 @@ fn remove_undone_parts(base: &Body, own: Body, branch: &[&Body]) -> Body {
     body
 }
 
-/// Returns the successor in which another author reverted the whole change from `base` to `edit`, if
-/// the author of `edit` made that change again in a descendant, which has its own reapplication.
-fn find_overruled_revert(
-    edit: &VerifiedEdit,
-    base: &Body,
-    successors: &[VerifiedEdit],
-) -> Option<EditId> {
-    let find_parent = |child: &VerifiedEdit| {
-        (successors.iter()).find(|version| Some(version.id()) == child.parent())
-    };
-    let is_reverted = |version: &&VerifiedEdit| {
-        remove_undone_changes(base, &edit.body, &version.body).has_equal_text(base)
-    };
-    (successors.iter())
-        .filter(|version| (version.author(), version.original()) == (edit.author(), None))
-        .filter(|version| !is_reverted(version))
-        .filter_map(|restoration| {
-            std::iter::successors(find_parent(restoration), |child| find_parent(child))
-                .take_while(is_reverted)
-                .last()
-        })
-        .find(|revert| revert.author() != edit.author())
-        .map(VerifiedEdit::id)
-}
-
 impl<'a> Rebase<'a> {
     pub fn new(
         reader: &'a dyn StoreReader,
@@ -184,16 +159,8 @@ impl<'a> Rebase<'a> {
         if own.is_merge_outdated && own.merge_record.undoing_ids.iter().any(is_missing) {
             return Ok(State::Conflict(ConflictCause::MissingHistory));
         }
-        let (mut change, mut undoing_ids) =
+        let (change, undoing_ids) =
             self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
-        // The acceptance of `own` would make the reverting author propose its revert again.
-        if self.winner.is_protected()
-            && own.is_text_change()
-            && let Some(id) = find_overruled_revert(edit, &base, &change.successors)
-        {
-            change.body = base.clone().into_owned();
-            undoing_ids.push(id);
-        }
         let body = &change.body;
         let current = (self.plan.as_ref()).map_or(&self.winner.body, |plan| &plan.body);
         let is_included = is_change_redundant(&base, body, current);

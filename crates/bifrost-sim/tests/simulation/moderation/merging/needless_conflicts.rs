@@ -234,3 +234,72 @@ fn included_edit_that_an_accepted_proposal_replaced_during_an_absence_is_no_conf
         assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
     }
 }
+
+/// Lets the addition, the removal and the second addition of a tag lose. Their authors return in that
+/// order, and a reader submits `change` before the last one. Returns the outcome of the second addition.
+fn merge_second_addition_after(change: fn(&mut Body)) -> Outcome {
+    let mut simulation = start_partition(48);
+    add_tag(&mut simulation, 2, "oscar");
+    simulation.stop(2);
+    change_body(&mut simulation, 3, |body| drop(body.tags.pop()));
+    simulation.stop(3);
+    let addition = add_tag(&mut simulation, 4, "oscar");
+    simulation.stop(4);
+    extend_branch(&mut simulation, 6, 4);
+    heal_partition(&mut simulation);
+    for (index, has_tag) in [(2, true), (3, false)] {
+        simulation.start(index);
+        simulation.run_for(seconds(120));
+        let tags = get_body(&simulation, 7).tags;
+        assert_eq!(tags.contains(&"oscar".into()), has_tag);
+    }
+    change_body(&mut simulation, 7, change);
+    simulation.start(4);
+    simulation.run_for(seconds(120));
+    get_outcome(&simulation, &addition)
+}
+
+#[test]
+fn second_addition_is_merged_after_an_edit_of_another_field() {
+    let outcome = merge_second_addition_after(|body| body.title = "Corrected".into());
+    assert_eq!(outcome, Outcome::Reapplied);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unrelated edit of the same field causes a conflict")]
+fn second_addition_is_merged_after_an_unrelated_edit_of_the_same_field() {
+    let outcome = merge_second_addition_after(|body| body.tags.push("noir".into()));
+    assert_ne!(
+        outcome,
+        Outcome::Conflict,
+        "known issue: an unrelated edit of the same field causes a conflict"
+    );
+    assert_eq!(outcome, Outcome::Reapplied);
+}
+
+#[test]
+fn accepted_edit_that_a_successor_partly_undid_is_no_conflict() {
+    for restoring_author in [3, 4] {
+        let mut simulation = start_partition(49);
+        let edits = [
+            add_tag(&mut simulation, 2, "oscar"),
+            change_body(&mut simulation, 3, |body| {
+                body.tags.pop();
+                body.title = "Corrected".into();
+            }),
+            add_tag(&mut simulation, restoring_author, "oscar"),
+        ];
+        extend_branch(&mut simulation, 1, 1);
+        heal_partition(&mut simulation);
+        for edit in &edits {
+            let id = get_report(&simulation, edit).reapplied_as;
+            if let Some(id) = id.filter(|id| list_review_ids(&simulation).contains(id)) {
+                (simulation.call(0, |peer| peer.decide_review(&id, true, ""))).unwrap();
+            }
+            simulation.run_for(seconds(60));
+        }
+        let body = get_body(&simulation, 0);
+        assert!(body.title == "Corrected" && body.tags.contains(&"oscar".into()));
+        assert_eq!(get_outcome(&simulation, &edits[1]), Outcome::Changed);
+    }
+}

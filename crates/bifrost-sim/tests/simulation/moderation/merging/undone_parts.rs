@@ -360,3 +360,62 @@ fn revert_before_an_insertion_beside_it_is_no_conflict() {
     assert_eq!(get_body(&simulation, 0).title, "Old film about fast trains");
     assert_ne!(get_outcome(&simulation, &revert), Outcome::Conflict);
 }
+
+/// Lets peer 2 add a tag, peer 3 remove it, and peer 2 restore it. Returns the three edits.
+fn create_restored_addition(simulation: &mut Simulation) -> [VerifiedEdit; 3] {
+    [
+        add_tag(simulation, 2, "oscar"),
+        change_body(simulation, 3, |body| drop(body.tags.pop())),
+        add_tag(simulation, 2, "oscar"),
+    ]
+}
+
+#[test]
+fn rollback_of_a_revert_does_not_publish_a_rejected_restoration() {
+    let mut simulation = start_partition(46);
+    create_restored_addition(&mut simulation);
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    let ids = list_review_ids(&simulation);
+    assert!(!ids.is_empty());
+    for id in ids {
+        (simulation.call(0, |peer| peer.decide_review(&id, false, ""))).unwrap();
+    }
+    simulation.run_for(seconds(60));
+    let request = EditRequest {
+        protect: Some(false),
+        ..EditRequest::new(make_video(0), get_body(&simulation, 1).into())
+    };
+    (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(60));
+    roll_back_peer(&mut simulation, 3);
+    simulation.run_for(seconds(120));
+    assert!(!get_body(&simulation, 0).tags.contains(&"oscar".into()));
+}
+
+#[test]
+fn removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration() {
+    let mut simulation = start_partition(47);
+    simulation.partition(&[vec![1], LEFT.to_vec(), vec![6, 7, 8, 9]]);
+    let [addition, _, restoration] = create_restored_addition(&mut simulation);
+    extend_branch(&mut simulation, 6, 4);
+    simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5, 6, 7, 8, 9]]);
+    simulation.run_for(seconds(120));
+    simulation.stop(2);
+    let removal = change_body(&mut simulation, 4, |body| {
+        assert_eq!(body.tags.pop().unwrap(), "oscar")
+    });
+    set_title(&mut simulation, 1, "Protected");
+    heal_partition(&mut simulation);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    for edit in [&addition, &restoration] {
+        let id = get_report(&simulation, edit).reapplied_as;
+        if let Some(id) = id.filter(|id| list_review_ids(&simulation).contains(id)) {
+            (simulation.call(0, |peer| peer.decide_review(&id, true, ""))).unwrap();
+        }
+    }
+    accept_queued_edits(&mut simulation);
+    assert!(!get_body(&simulation, 0).tags.contains(&"oscar".into()));
+    assert_eq!(get_outcome(&simulation, &removal), Outcome::Reapplied);
+}
