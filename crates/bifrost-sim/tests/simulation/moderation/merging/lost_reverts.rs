@@ -299,6 +299,7 @@ fn later_addition_outlasts_an_old_removal_of_the_same_tag() {
         heal_partition(&mut simulation);
         let addition = lose_second_addition(&mut simulation, if is_protected { 1 } else { 6 });
         accept_queued_edits(&mut simulation);
+        assert!(get_body(&simulation, 0).tags.contains(&"oscar".into()));
         assert_eq!(
             [addition, removal].map(|edit| get_outcome(&simulation, &edit)),
             [Outcome::Reapplied, Outcome::Changed]
