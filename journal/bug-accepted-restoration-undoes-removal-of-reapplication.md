@@ -1,4 +1,4 @@
-# An accepted restoration undid a reader's later removal
+# Partly open: an accepted restoration undoes a reader's later removal
 
 **Found by.** A model that tested the last fixes of merges, with a fuzzer.
 
@@ -7,7 +7,8 @@ The acceptance of the restoration showed the tag again, and the removal read `ch
 
 **Cause.** A [rule for restorations](bug-deliberate-restoration-makes-removal-conflict.md) left out the addition, so the tag returned under the id of the restoration, which is no ancestor of the removal.
 
-**Fix.** The rule is removed. The tester saw the same loss without the rule if the removal also changes the title and is accepted first, or if another author made the restoration:
+**Fix.** The rule is removed. The same loss occurs without the rule if the removal is accepted before the restoration, whoever made that:
 an included edit is merged again without regard to corrections of the version that included it. That is open, and no fix was tried.
 
-**Test.** `removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration`.
+**Test.** `removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration`;
+`accepted_removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration` is expected to fail.

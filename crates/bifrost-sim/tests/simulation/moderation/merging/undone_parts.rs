@@ -393,22 +393,29 @@ fn rollback_of_a_revert_does_not_publish_a_rejected_restoration() {
     assert!(!get_body(&simulation, 0).tags.contains(&"oscar".into()));
 }
 
-#[test]
-fn removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration() {
-    let mut simulation = start_partition(47);
+/// Lets peer 4 remove the reapplied tag of [`create_restored_addition`] while peer 2 is stopped. All
+/// edits then lose to a protected fix. Returns the addition, the restoration and that removal.
+fn lose_removal_of_reapplied_tag(simulation: &mut Simulation) -> [VerifiedEdit; 3] {
     simulation.partition(&[vec![1], LEFT.to_vec(), vec![6, 7, 8, 9]]);
-    let [addition, _, restoration] = create_restored_addition(&mut simulation);
-    extend_branch(&mut simulation, 6, 4);
+    let [addition, _, restoration] = create_restored_addition(simulation);
+    extend_branch(simulation, 6, 4);
     simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5, 6, 7, 8, 9]]);
     simulation.run_for(seconds(120));
     simulation.stop(2);
-    let removal = change_body(&mut simulation, 4, |body| {
+    let removal = change_body(simulation, 4, |body| {
         assert_eq!(body.tags.pop().unwrap(), "oscar")
     });
-    set_title(&mut simulation, 1, "Protected");
-    heal_partition(&mut simulation);
+    set_title(simulation, 1, "Protected");
+    heal_partition(simulation);
     simulation.start(2);
     simulation.run_for(seconds(120));
+    [addition, restoration, removal]
+}
+
+#[test]
+fn removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration() {
+    let mut simulation = start_partition(47);
+    let [addition, restoration, removal] = lose_removal_of_reapplied_tag(&mut simulation);
     for edit in [&addition, &restoration] {
         let id = get_report(&simulation, edit).reapplied_as;
         if let Some(id) = id.filter(|id| list_review_ids(&simulation).contains(id)) {
@@ -418,4 +425,24 @@ fn removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration(
     accept_queued_edits(&mut simulation);
     assert!(!get_body(&simulation, 0).tags.contains(&"oscar".into()));
     assert_eq!(get_outcome(&simulation, &removal), Outcome::Reapplied);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an earlier restoration undoes an accepted removal")]
+fn accepted_removal_of_a_reapplied_tag_outlasts_the_acceptance_of_an_earlier_restoration() {
+    let mut simulation = start_partition(47);
+    let [addition, restoration, removal] = lose_removal_of_reapplied_tag(&mut simulation);
+    for edit in [&addition, &removal, &restoration] {
+        let id = get_report(&simulation, edit).reapplied_as;
+        if let Some(id) = id.filter(|id| list_review_ids(&simulation).contains(id)) {
+            (simulation.call(0, |peer| peer.decide_review(&id, true, ""))).unwrap();
+        }
+        simulation.run_for(seconds(60));
+    }
+    accept_queued_edits(&mut simulation);
+    assert!(
+        !get_body(&simulation, 0).tags.contains(&"oscar".into())
+            || get_outcome(&simulation, &removal) == Outcome::Conflict,
+        "known issue: an earlier restoration undoes an accepted removal"
+    );
 }
