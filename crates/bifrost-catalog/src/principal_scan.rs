@@ -59,6 +59,15 @@ pub fn list_possibly_affected_videos(
     Ok(videos)
 }
 
+fn add_remedy(error: StoreError) -> StoreError {
+    match error {
+        StoreError::Corrupt(message) => StoreError::Corrupt(format!(
+            "{message}; retry after its repair, or stop the peer and move store/ away"
+        )),
+        error => error,
+    }
+}
+
 /// Calls `read` for each of `keys` in parallel, and `visit` with the results in order.
 pub fn read_in_parallel<K: Copy + Sync, T: Send + Sync>(
     reader: &dyn StoreReader,
@@ -72,7 +81,7 @@ pub fn read_in_parallel<K: Copy + Sync, T: Send + Sync>(
         reader.run_on_threads(page.len(), &|| {
             while let Some((key, result)) = results.get(next_index.fetch_add(1, Ordering::Relaxed))
             {
-                result.get_or_init(|| read(*key));
+                result.get_or_init(|| read(*key).map_err(add_remedy));
             }
         });
         for (key, result) in results {
@@ -116,6 +125,15 @@ pub fn list_first_copies(
         versions.push(version);
         ControlFlow::Continue(())
     })?;
+    let is_winner_revoked = (versions.iter()).any(|version| {
+        version.kind == VersionKind::Winner && is_revoked(roles, version.get_headers())
+    });
+    // Other peers may already show the corrupt version again.
+    if is_winner_revoked && reader.has_corrupt_history(key)? {
+        return Err(StoreError::Corrupt(
+            "an earlier version of a rolled-back description".into(),
+        ));
+    }
     versions.sort_by_cached_key(|version| {
         let is_retained = version.kind == VersionKind::Retained;
         (Reverse(version.rank), is_retained, version.stored_at_ms)

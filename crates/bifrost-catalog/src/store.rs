@@ -227,6 +227,11 @@ pub trait StoreReader: Send + Sync {
         Vec::new()
     }
 
+    /// Returns whether a version in the history of `key` is corrupt, and so left out of lists.
+    fn has_corrupt_history(&self, _key: VideoKey) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// Returns whether the video with this key is known to have no staged winner or absence.
     fn is_winner_durable(&self, _key: VideoKey) -> bool {
         false

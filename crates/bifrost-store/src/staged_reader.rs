@@ -115,6 +115,10 @@ impl StoreReader for Shared {
         keys
     }
 
+    fn has_corrupt_history(&self, key: VideoKey) -> Result<bool, StoreError> {
+        self.database.has_corrupt_history(key)
+    }
+
     fn is_winner_durable(&self, key: VideoKey) -> bool {
         !self.state.lock().winners.contains_key(&key)
     }

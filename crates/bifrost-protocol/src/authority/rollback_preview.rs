@@ -178,8 +178,11 @@ fn find_inherited_edit(
     [current_roles, roles]: [&RoleTable; 2],
     edit: &VerifiedEdit,
 ) -> Result<Option<VerifiedEdit>, StoreError> {
-    let read_parent =
-        |edit: &VerifiedEdit| edit.parent().map_or(Ok(None), |id| reader.get_edit(&id));
+    let read_parent = |edit: &VerifiedEdit| match edit.parent().map(|id| reader.get_edit(&id)) {
+        // Nothing repairs a corrupt version in the history.
+        Some(Err(StoreError::Corrupt(_))) | None => Ok(None),
+        Some(result) => result,
+    };
     let mut next_ancestor = read_parent(edit)?;
     for _ in 0..MAX_ANCESTOR_COUNT {
         let Some(ancestor) = next_ancestor else { break };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bifrost_catalog::principal_scan::list_first_copies;
 use bifrost_catalog::remaining::search_versions;
 use bifrost_catalog::store::{Store, StoreError, Write};
 use bifrost_record::{Body, EditKind, Identity, RoleTable, VerifiedEdit, VideoId};
@@ -208,4 +209,28 @@ fn scan_of_a_period_continues_below_versions_that_a_slow_clock_dated() {
             .len(),
         1
     );
+}
+
+#[test]
+fn versions_are_not_listed_for_a_revocation_while_a_corrupt_one_awaits_its_restoration() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let [owner, vandal] = [1, 2].map(|byte| Identity::from_seed([byte; 32]));
+    let original = sign_edit(&owner, 0, None, "First");
+    let spam = sign_edit(&vandal, 0, Some(&original), "Spam");
+    let write_winner = |opened: &mut bifrost_store::OpenedStore, edit| {
+        opened.store.write(Write::Winner { edit, unix_ms: 0 });
+        opened.handle.flush(TIMEOUT).unwrap();
+    };
+    write_winner(&mut opened, original.clone());
+    write_winner(&mut opened, spam);
+    let (reader, roles) = (opened.store.get_reader(), RoleTable::new(owner.peer_id()));
+    let count_versions =
+        || list_first_copies(&*reader, original.key(), &roles).map(|list| list.len());
+    assert_eq!(count_versions(), Ok(2));
+
+    crate::corruption::corrupt_edit(directory.path(), &original);
+    assert!(matches!(count_versions(), Err(StoreError::Corrupt(_))));
+    write_winner(&mut opened, original.with_generation(1));
+    assert_eq!(count_versions(), Ok(2));
 }

@@ -166,8 +166,39 @@ fn revocation_is_refused_while_the_signers_of_a_lost_winner_are_unknown() {
         let output = peer.run_command(&[arguments, &["--local"]].concat());
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(
-            !output.status.success() && message.contains("corrupt"),
+            !output.status.success() && message.contains("corrupt") && message.contains("store/"),
             "{arguments:?}: {output:?}"
         );
     }
+}
+
+#[test]
+fn rollback_preview_skips_a_corrupt_parent() {
+    let mut peer = TestPeer::start_founder();
+    peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+    let reply = peer.get_json(VIDEO_PATH);
+    let path = format!("/v1/edits/{}/record", get_text(&reply["edit_id"]));
+    let record = bifrost_record::Record::from_bytes(&peer.send("GET", &path, &[]).body);
+    let Ok(bifrost_record::Record::Edit(edit)) = record else {
+        panic!("{path} returned no edit");
+    };
+    peer.run_edit(&["edit", VIDEO_ID, "--title", "Tide pools"]);
+    peer.stop();
+    let log_path = peer.get_path("data/store/log-00000001");
+    let (mut log, signature) = (
+        std::fs::read(&log_path).unwrap(),
+        edit.header.signature.0[0],
+    );
+    for offset in 0..log.len() {
+        log[offset] ^= u8::from(log[offset..].starts_with(&signature));
+    }
+    std::fs::write(&log_path, log).unwrap();
+    std::fs::remove_file(peer.get_path("data/store/wal")).unwrap();
+    // Both edits precede the period.
+    std::thread::sleep(Duration::from_millis(1100));
+    peer.start();
+    let author = get_text(&reply["author"]);
+    let options = ["--since=1s", "--preview", "--trust-timestamps", "--local"];
+    let preview = peer.run_json(&[&["rollback", author][..], &options].concat());
+    assert_eq!(preview["reverts"], json!([]), "{preview}");
 }
