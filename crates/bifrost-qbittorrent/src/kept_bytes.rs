@@ -100,8 +100,6 @@ mod tests {
     use super::*;
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
         /// Each sender delivers `(kept, discarded)` bytes, after a recheck found `rechecked_bytes`.
         #[test]
         fn sender_gets_at_most_its_kept_bytes_and_all_of_them_if_no_other_wasted_any(

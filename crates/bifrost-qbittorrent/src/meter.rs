@@ -410,8 +410,6 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
         #[test]
         fn counted_bytes_never_exceed_real_bytes(steps in proptest::collection::vec(generate_step(), 0..60)) {
             let mut meter = create_meter();

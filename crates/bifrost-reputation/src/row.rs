@@ -171,8 +171,6 @@ mod tests {
     use super::*;
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
         #[test]
         fn rounding_never_raises_an_amount_and_loses_under_one_part_in_256(
             bits: u64,

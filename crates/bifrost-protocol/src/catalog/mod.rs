@@ -114,10 +114,10 @@ impl Context {
         }
     }
 
-    /// Adds the valid `edit` to the history, unless a valid copy is stored.
+    /// Adds the valid `edit` to the history, unless a valid copy is readable.
     pub(crate) fn stage_history(&mut self, edit: &VerifiedEdit) {
-        let is_unusable = |copy: VerifiedEdit| is_revoked(&self.roles, copy.get_headers());
-        if (self.reader.get_edit(&edit.id())).is_ok_and(|copy| copy.is_none_or(is_unusable)) {
+        let is_usable = |copy: VerifiedEdit| !is_revoked(&self.roles, copy.get_headers());
+        if !(self.reader.get_edit(&edit.id())).is_ok_and(|copy| copy.is_some_and(is_usable)) {
             self.write(Write::History {
                 edit: edit.with_generation(edit.signed_generation()),
                 unix_ms: self.unix_ms,

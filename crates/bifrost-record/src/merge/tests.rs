@@ -207,8 +207,6 @@ fn largest_repetitive_texts_give_a_valid_result() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
     #[test]
     fn clean_merge_is_symmetric(texts in prop::array::uniform3("[ab .\n語]{0,12}")) {
         let [base, own, other] = &texts;

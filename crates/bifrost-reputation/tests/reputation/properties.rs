@@ -237,8 +237,6 @@ fn replay_steps(steps: Vec<Step>, memory_budget_bytes: usize) -> Network {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
     #[test]
     fn ring_credit_never_exceeds_what_the_viewer_and_its_honest_partners_received(
         steps in generate_steps(),

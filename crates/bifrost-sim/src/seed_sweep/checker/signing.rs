@@ -269,7 +269,7 @@ fn check_revoked_endorsement(
 
 /// Requires that the supplement `id` has no interval, and lists only changes with an endorsement that
 /// `rollback` covers. The owner may also list a protected fix that `rollback` covers, if that
-/// outranks a protected fix on which it does not build.
+/// outranks a valid protected fix, and builds on none that is as high.
 fn check_supplement(
     ledger: &Ledger,
     id: RecordId,
@@ -291,7 +291,16 @@ fn check_supplement(
             .filter(is_anchor))
         .any(|fix| {
             fix.rank < copy.rank
-                && (ledger.list_ancestors(Some(copy))).all(|ancestor| ancestor.rank != fix.rank)
+                && [&ledger.get_disk(revocation.issuer).previous_oracle, oracle]
+                    .iter()
+                    .any(|oracle| {
+                        oracle.is_valid(fix)
+                            && !ledger.list_ancestors(Some(copy)).any(|ancestor| {
+                                is_anchor(&ancestor)
+                                    && ancestor.rank >= fix.rank
+                                    && oracle.is_valid(ancestor)
+                            })
+                    })
         })
     };
     let fix_ids = (ledger.videos.keys())

@@ -4,6 +4,7 @@ mod anti_entropy;
 mod catch_up;
 mod collision;
 mod community_restart;
+mod corrupt_history;
 mod deltas;
 mod full_relays;
 mod host_changes;
