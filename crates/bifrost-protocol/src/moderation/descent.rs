@@ -83,6 +83,9 @@ impl Moderation {
         let base_ids = list_base_ids(&context.roles, edit, read_edit);
         let min_rank =
             (original.as_ref()).map_or(edit.rank(), |other| edit.rank().min(other.rank()));
+        // After a rollback, a reapplication can rank below its original, but signs a higher generation.
+        let min_generation = (original.iter().map(VerifiedEdit::signed_generation))
+            .fold(edit.signed_generation(), u64::min);
         let mut search = DescentSearch {
             winner_id: winner.map(VerifiedEdit::id).or(earlier.winner_id),
             ..DescentSearch::default()
@@ -145,7 +148,7 @@ impl Moderation {
                         .is_some_and(|found| is_change_omitted(&found, reapplication, read_edit))
                 });
                 continue;
-            } else if child.rank() <= min_rank {
+            } else if child.rank() <= min_rank && child.signed_generation() <= min_generation {
                 continue;
             }
             let original_id = child.original().filter(|_| can_repeat);

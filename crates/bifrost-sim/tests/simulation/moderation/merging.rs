@@ -1,10 +1,12 @@
 //! The reapplication of edits that lose to concurrent ones, and their outcomes.
 
 mod disk_loss;
+mod known_issues_lost_branches;
 mod known_issues_merging;
 mod lost_changes;
 mod lost_reverts;
 mod needless_conflicts;
+mod reapplied_proposals;
 mod recovery;
 mod resolutions;
 mod reverted_branches;
