@@ -295,3 +295,9 @@ fn edit_has_an_outcome_after_a_crash_in_seed_7047534() {
 fn edit_that_a_block_kept_is_not_reported_as_revoked_in_seed_9200289() {
     run_seed(9200289, &[]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: NoSilentLoss")]
+fn lost_removal_outlasts_a_late_reapplication_of_the_addition_in_seed_7310318() {
+    run_seed(7310318, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}
