@@ -48,10 +48,8 @@ impl Scenario {
                 index == viewer
                     || !ring.contains(&key) && get_reputation(viewer).get_first_hand_bytes(&key) > 0
             })
-            .flat_map(|index| {
-                ring.iter()
-                    .map(move |key| get_reputation(index).get_first_hand_bytes(key))
-            })
+            .flat_map(|index| ring.iter().map(move |key| (index, *key)))
+            .filter_map(|pair| self.downloaded_bytes.get(&pair))
             .sum();
         if credit_bytes > received_bytes {
             return Err(Violation {
@@ -73,11 +71,6 @@ impl Scenario {
                 downloaded_bytes: self.rng.random_range(1..max_bytes),
             })
             .collect();
-        let result = self
-            .simulation
-            .call(index, |peer| peer.record_transfers(&transfers));
-        self.log(format_args!(
-            "peer {index} logs downloads from the ring: {result:?}"
-        ));
+        self.log_transfers(index, &transfers);
     }
 }

@@ -73,6 +73,8 @@ pub enum FaultKind {
 }
 
 pub(super) struct Scenario {
+    /// The bytes that each peer has logged from each partner, also if its disk has lost them since.
+    pub downloaded_bytes: BTreeMap<(usize, bifrost_record::PeerId), u64>,
     pub simulation: Simulation,
     pub checker: Checker,
     pub rng: ChaCha8Rng,
@@ -127,6 +129,7 @@ impl Scenario {
         config.lists_owner_in_tickets = true;
         let simulation = Simulation::new(config);
         Self {
+            downloaded_bytes: Default::default(),
             checker: Checker::new(&simulation),
             video_count: [1, 2, 3, 6, 12][rng.random_range(0..5)],
             word_count: 0,
@@ -355,12 +358,18 @@ impl Scenario {
                     uploaded_bytes,
                     downloaded_bytes,
                 }];
-                let result = self
-                    .simulation
-                    .call(index, |peer| peer.record_transfers(&transfers));
-                self.log(format_args!("peer {index} logs {transfers:?}: {result:?}"));
+                self.log_transfers(index, &transfers);
             }
         }
+    }
+
+    pub fn log_transfers(&mut self, index: usize, transfers: &[Transfer]) {
+        let result = (self.simulation).call(index, |peer| peer.record_transfers(transfers));
+        for transfer in transfers.iter().filter(|_| result.is_ok()) {
+            *(self.downloaded_bytes.entry((index, transfer.partner))).or_default() +=
+                transfer.downloaded_bytes;
+        }
+        self.log(format_args!("peer {index} logs {transfers:?}: {result:?}"));
     }
 
     fn inject_fault(&mut self, kind: FaultKind, index: usize) -> Result<(), Violation> {

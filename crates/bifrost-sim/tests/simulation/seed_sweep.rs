@@ -301,3 +301,8 @@ fn edit_that_a_block_kept_is_not_reported_as_revoked_in_seed_9200289() {
 fn lost_removal_outlasts_a_late_reapplication_of_the_addition_in_seed_7310318() {
     run_seed(7310318, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
 }
+
+#[test]
+fn ring_credit_through_a_wiped_peer_is_bounded_in_seed_10015704() {
+    run_seed(10015704, &[]).unwrap();
+}
