@@ -6,6 +6,6 @@
 
 **Cause.** A sentence ends at its first mark, so the diff has two insertions at one position. `RegionGroup::is_subset` ignored their number and their order.
 
-**Fix.** The hunks of a subset must be a subsequence of the other diff's. The five property test modules without a fixed seed now have one, like the others.
+**Fix.** The hunks of a subset must be a subsequence of the other diff's. A fixed seed for five property test modules was reverted, because it made them weaker.
 
 **Test.** `final_marks_of_both_sides_merge_equally_in_both_orders`.

@@ -118,3 +118,18 @@ Another model, which wrote none of them, read every changed test and checker. It
 | The spam of `hostile.rs` has a second ring, and overlapping submissions | The [old workload was no attack](bug-test-ring-is-excluded-before-attack.md) on a busy machine |
 | CSV rows with unquoted text and a trailing delimiter fail | Follows [a fix](bug-csv-extra-cell-shifts-fields.md) |
 | Two tests of the resolution form call `/v1/merge` first, and a wiped peer has a disk marker | The old tests differed from the real form and peer |
+
+# Changes after `82da20a`
+
+Another model, which wrote none of them, read every changed test and checker. It did not run them.
+
+| Test or check | Verdict |
+|---|---|
+| The owner may supplement a rollback with a fix that buries another | Follows [a fix](bug-rollback-buries-concurrent-protected-fix.md). Its first version also counted an invalid fix as buried, and was narrowed |
+| The owner may revoke a fix that it has rejected itself | Follows a fix, and is no wider than the reference |
+| Five modules of property tests had a fixed seed | Weaker without a reason, and reverted |
+| The test of an old removal no longer checked the text | Weaker, and restored |
+| Process tests of conflicts wait for the last winning edit | The old setups raced; the assertions and timeouts are unchanged |
+| `history_does_not_call_the_conflict_of_a_removal_merged` | The old test expected a needless conflict; a real one replaces it |
+| `selection_of_a_complete_file_pays_for_no_junk` | Had been weakened, and is as strict as its original again |
+| `revoked_edit_is_accepted_after_4200_concurrent_versions` advances the search itself | Weaker than it should be: only a script has taken the API's loop past 4,096 versions |
