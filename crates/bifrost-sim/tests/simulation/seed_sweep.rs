@@ -306,3 +306,9 @@ fn lost_removal_outlasts_a_late_reapplication_of_the_addition_in_seed_7310318() 
 fn ring_credit_through_a_wiped_peer_is_bounded_in_seed_10015704() {
     run_seed(10015704, &[]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: BoundedTraffic")]
+fn admission_traffic_is_bounded_in_seed_11007950() {
+    run_seed(11007950, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}
