@@ -234,3 +234,28 @@ fn versions_are_not_listed_for_a_revocation_while_a_corrupt_one_awaits_its_resto
     write_winner(&mut opened, original.with_generation(1));
     assert_eq!(count_versions(), Ok(2));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a block misses a corrupt version below a valid winner")]
+fn versions_for_a_revocation_do_not_omit_a_corrupt_one_below_a_valid_winner() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let owner = Identity::from_seed([1; 32]);
+    let original = sign_edit(&owner, 0, None, "First");
+    let winner = sign_edit(&owner, 0, Some(&original), "Second");
+    for edit in [original.clone(), winner] {
+        opened.store.write(Write::Winner { edit, unix_ms: 0 });
+        opened.handle.flush(TIMEOUT).unwrap();
+    }
+    let (reader, roles) = (opened.store.get_reader(), RoleTable::new(owner.peer_id()));
+    let count_versions =
+        || list_first_copies(&*reader, original.key(), &roles).map(|list| list.len());
+    assert_eq!(count_versions(), Ok(2));
+
+    crate::corruption::corrupt_edit(directory.path(), &original);
+    let result = count_versions();
+    assert!(
+        matches!(result, Ok(2) | Err(StoreError::Corrupt(_))),
+        "known issue: a block misses a corrupt version below a valid winner; version count {result:?}"
+    );
+}

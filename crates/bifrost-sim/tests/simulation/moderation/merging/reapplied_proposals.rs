@@ -58,3 +58,23 @@ fn proposal_that_was_not_reapplied_is_accepted_after_the_rollback_of_its_fix() {
     let body = get_body(&simulation, 0);
     assert_eq!((&*body.title, &body.tags), ("Video 0", &proposal.body.tags));
 }
+
+#[test]
+#[should_panic(expected = "known issue: an acceptance after an undo restores removed text")]
+fn acceptance_of_a_proposal_after_the_undo_of_a_rollback_restores_no_removed_text() {
+    let (mut simulation, proposal) = start_with_proposal();
+    let rollback_id = roll_back_peer(&mut simulation, 1);
+    let removal = change_body(&mut simulation, 4, |body| {
+        assert_eq!(body.tags.pop().unwrap(), "oscar")
+    });
+    undo_rollback(&mut simulation, &rollback_id);
+    assert_eq!(get_body(&simulation, 0).title, "Protected");
+    accept_queued_edits(&mut simulation);
+    simulation.run_for(seconds(600));
+    assert!(simulation.is_converged() && list_review_ids(&simulation).is_empty());
+    assert!(
+        get_body(&simulation, 0).tags != proposal.body.tags
+            || get_outcome(&simulation, &removal) != Outcome::Changed,
+        "known issue: an acceptance after an undo restores removed text"
+    );
+}
