@@ -4,6 +4,7 @@
 
 **Symptom.** A peer with `upload_limit` at 16 KB signed 330 or 800 edits of 2 KB in a partition, while the others added 50 descriptions. A minute after the partition and a restart,
 it had none of the 50, and few of its own edits became `saved`. With 330 edits, it caught up within 15 s without a limit, and within 45 s at 64 KB.
+At 16 KB, a member with 800 edits took 511 s, and a guest with 330 took 375 s. With 0.4.0 the member took 15 s in 3 of 3 runs, but the guest stalled too.
 
 **Cause.** Inferred from the metrics, not traced: the peer queues custody requests at a multiple of the limit (`MAX_REQUESTS_PER_LINK` is 256).
 They time out and are sent again, and its sync pulls fail.

@@ -133,3 +133,10 @@ Another model, which wrote none of them, read every changed test and checker. It
 | `history_does_not_call_the_conflict_of_a_removal_merged` | The old test expected a needless conflict; a real one replaces it |
 | `selection_of_a_complete_file_pays_for_no_junk` | Had been weakened, and is as strict as its original again |
 | `revoked_edit_is_accepted_after_4200_concurrent_versions` advances the search itself | Weaker than it should be: only a script has taken the API's loop past 4,096 versions |
+
+A further model read the later changes.
+
+| Test or check | Verdict |
+|---|---|
+| The bound on a ring's credit uses the logged downloads | The [old check was wrong](bug-sweep-bounds-credit-by-wiped-log.md). The new one is stricter against overcounting, and looser only by wiped bytes |
+| `removal_is_not_proposed_again_over_a_restoration_that_builds_on_it` is expected to fail, since its fix was undone | It also accepted a silent loss, and now asserts that there is none |

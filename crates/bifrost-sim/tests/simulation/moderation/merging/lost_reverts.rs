@@ -402,8 +402,14 @@ fn removal_is_not_proposed_again_over_a_restoration_that_builds_on_it() {
     for edit in [&addition, &restoration, &removal] {
         accept_reapplication(&mut simulation, edit);
     }
+    let outcomes = [removal, restoration].map(|edit| get_outcome(&simulation, &edit));
+    // A silent loss of the restoration is not the expected failure.
+    assert!(
+        matches!(outcomes[1], Outcome::Reapplied | Outcome::Conflict),
+        "{outcomes:?}"
+    );
     assert_eq!(
-        [removal, restoration].map(|edit| get_outcome(&simulation, &edit)),
+        outcomes,
         [Outcome::Changed, Outcome::Reapplied],
         "known issue: a removal is proposed again over its restoration"
     );
